@@ -17,6 +17,8 @@ type recentFiles struct {
 
 	mu    sync.Mutex
 	byKey map[string][]byte
+	// own has the keys of the files that this server wrote, until it is sent them.
+	own   map[string]bool
 	order []recentFile
 	bytes int
 }
@@ -26,15 +28,29 @@ type recentFile struct {
 	since time.Time
 }
 
-// put reports whether the file is new. Data must never change.
+// put reports whether the file is new, but for putOwn. Data must never change.
 func (r *recentFiles) put(key string, data []byte) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	wasOwn := r.own[key]
+	delete(r.own, key)
+	return r.putLocked(key, data) || wasOwn
+}
+
+func (r *recentFiles) putOwn(key string, data []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.putLocked(key, data) {
+		r.own[key] = true
+	}
+}
+
+func (r *recentFiles) putLocked(key string, data []byte) bool {
 	if _, ok := r.byKey[key]; ok || len(data) > MaxRecentFileBytes {
 		return false
 	}
 	if r.byKey == nil {
-		r.byKey = map[string][]byte{}
+		r.byKey, r.own = map[string][]byte{}, map[string]bool{}
 	}
 	r.byKey[key], r.order = data, append(r.order, recentFile{key, time.Now()})
 	for r.bytes += len(data); r.bytes > r.limitBytes; {
@@ -64,7 +80,7 @@ func (r *recentFiles) expire() (anyLeft bool) {
 		r.dropOldestLocked()
 	}
 	if len(r.order) == 0 {
-		r.byKey, r.order = nil, nil
+		r.byKey, r.own, r.order = nil, nil, nil
 	}
 	return len(r.order) > 0
 }
@@ -73,5 +89,6 @@ func (r *recentFiles) dropOldestLocked() {
 	key := r.order[0].key
 	r.bytes -= len(r.byKey[key])
 	delete(r.byKey, key)
+	delete(r.own, key)
 	r.order = r.order[1:]
 }

@@ -89,7 +89,7 @@ func New(reading replica.Config, config Config) *Set {
 	s.peers = peers
 	s.commits = commit.New(commit.Config{
 		Bucket: s.storage, Level: config.Level, Peers: peers, Watchdog: watchdog, Log: reading.Log, Metrics: reading.Metrics,
-		OnRecord: s.SpreadRecord, OnStored: s.KeepRecord, OnLink: s.SpreadLink, OnCommit: s.committed, OnRival: s.SpreadOwnHead,
+		OnRecord: s.SpreadRecord, OnStored: s.KeepRecord, OnCommit: s.committed, OnRival: s.SpreadOwnHead,
 	})
 	return s
 }

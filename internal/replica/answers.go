@@ -72,7 +72,7 @@ func (s *Snapshot) withPacksOf(d wal.DeletedRepo) *Snapshot {
 	var list packList
 	var files []*pack.File
 	for _, listed := range d.Fork.Packs {
-		p := list.add(listed, s.replica.newPack(listed, nil))
+		p := list.add(listed, s.replica.newPack(listed, logged{}))
 		defer p.release()
 		p.stored.unlisted.Store(true) // It is no loss if the log has given it up by the time that it is read.
 		files = append(files, p.file)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -39,18 +38,7 @@ type step struct {
 	state *wal.State
 	// tables, unless nil, are the state's ref tables, which are new.
 	tables []*localTable
-	// inline holds the packs and tails that rode in the records, by name.
-	inline map[string][]byte
-}
-
-func (s *step) keepInline(e *wal.Entry) {
-	if s.inline == nil {
-		s.inline = map[string][]byte{}
-	}
-	if len(e.Inline) > 0 {
-		s.inline[e.Push.Pack.Link.Name()] = e.Inline
-	}
-	maps.Copy(s.inline, e.Tails)
+	inline logged
 }
 
 // catchUp computes the state at head, from an earlier one if that will do. Every server replays the same
@@ -142,7 +130,7 @@ func (b builder) readYoungPacks(ctx context.Context, next *step, packs []*wal.Pa
 			mu.Lock()
 			defer mu.Unlock()
 			for _, e := range entries {
-				next.keepInline(e)
+				next.inline.add(e)
 			}
 			return nil
 		}))
@@ -156,7 +144,7 @@ func (b builder) replay(ctx context.Context, next *step, from wal.Fingerprint, p
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := int64(readAheadRecords)
-	if prepare != nil || next.state.Pushes.Lead > wal.Window { // Such a log has hundreds of records a second.
+	if prepare != nil || next.state.IsFast() { // Such a log has hundreds of records a second.
 		ahead = coldReadAheadRecords
 	}
 	records := b.readRecords(ctx, next.head.Index, from, ahead)
@@ -178,7 +166,7 @@ func (b builder) replay(ctx context.Context, next *step, from wal.Fingerprint, p
 					return err
 				}
 			}
-			next.keepInline(e)
+			next.inline.add(e)
 		}
 		next.state.EndRecord(read.record)
 	}

@@ -27,7 +27,6 @@ const (
 	messageRecord  = 'R'
 	messageHead    = 'H'
 	messagePreview = 'P'
-	messageLink    = 'L'
 
 	// maxQueuedMessages is how far a child may fall behind before it is cut off.
 	maxQueuedMessages = 256
@@ -48,8 +47,6 @@ type feeds struct {
 	swaps map[wal.Repo]uint64
 	// withheld is the heads that will be sent when their headGap ends.
 	withheld sync.Map
-	// links has the keys that [Set.SpreadLink] has lately passed on.
-	links sync.Map
 }
 
 // news reports whether a head should be passed on, which it is only once. Servers
@@ -142,8 +139,8 @@ func (s *Set) SpreadRecord(repo wal.Repo, key string, data []byte) {
 	}
 }
 
-// KeepRecord keeps one that is too large to pass on. Other replicas read it through the owners of its blocks.
-func (s *Set) KeepRecord(key string, data []byte) { s.blocks.Remember(key, data) }
+// KeepRecord keeps the file of a record that this server is writing, for the peers who will need its packs.
+func (s *Set) KeepRecord(key string, file []byte) { s.blocks.RememberOwn(key, file) }
 
 // spreadHead passes on a head that has been committed.
 func (s *Set) spreadHead(repo wal.Repo, head commit.Head) {
@@ -262,8 +259,6 @@ func (s *Set) receive(repo wal.Repo, kind byte, body []byte) error {
 			s.spreadHead(repo, head)
 		}
 		return err
-	case messageLink:
-		return s.receiveLink(repo, body)
 	case messagePreview:
 		return s.spreadPreview(repo, body)
 	}

@@ -46,7 +46,7 @@ type Files struct {
 	// receiptBytes is the [wal.State.ReceiptBytes] of its read state, or of the one that is being built.
 	receiptBytes atomic.Int64
 	restoring    restoreClaim
-	// previews has each localPack that may soon be listed, by name.
+	// previews has each localPack that may soon be listed, by its packID.
 	previews sync.Map
 
 	mu sync.Mutex

@@ -247,6 +247,9 @@ func (f *follower) tick() {
 	f.waiters = slices.DeleteFunc(f.waiters, func(w *waiter) bool { return w.gone })
 	f.updateFeedLocked()
 	f.dropFoldedIfQuietLocked()
+	if f.current != nil && f.current.state.IsFast() {
+		f.startRebaseLocked() // It may have been put off until after the last record.
+	}
 }
 
 // hasPeriodicWork is true of a feed, of folded packs, and of a replica that may report a [Need].
@@ -266,6 +269,6 @@ func (f *follower) drop() {
 	f.index.Stop()
 	f.unkeep()
 	f.resetLocked()
-	f.packs = f.packs.relist(f.Files, new(wal.State), nil)
+	f.packs = f.packs.relist(f.Files, new(wal.State), logged{})
 	f.feed.update(false, false)
 }

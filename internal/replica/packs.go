@@ -2,13 +2,12 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
@@ -25,7 +24,7 @@ const (
 // A localPack is one of the state's packs. Listing it reads nothing.
 type localPack struct {
 	*holding
-	name string
+	id   packID
 	file *pack.File
 	// stored is nil for a pack that rode in the log whole.
 	stored *storedPack
@@ -33,18 +32,54 @@ type localPack struct {
 	opening atomic.Bool
 }
 
-func (f *Files) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
-	p := &localPack{name: listed.Link.Name()}
-	if data, ok := inline[p.name]; ok {
-		if file, err := pack.Open(data); err == nil {
+// isSmall is true of a pack that rode in a record or in its appendix. It has no file on the disk, so no read state pins it.
+func (p *localPack) isSmall() bool { return p.stored == nil || p.stored.appendix != nil }
+
+// A packID tells a pack from every other, as its name does.
+type packID struct {
+	key    string
+	offset int64
+}
+
+func idOf(link bucket.Link) packID { return packID{link.Key, link.Offset} }
+
+// logged is what the records have of the packs that they link.
+type logged struct {
+	// tails is by name.
+	tails map[string][]byte
+	// pushes has the entries whose packs are in their records' files.
+	pushes map[packID]*wal.Entry
+}
+
+func (l *logged) add(e *wal.Entry) {
+	if l.pushes == nil {
+		l.tails, l.pushes = map[string][]byte{}, map[packID]*wal.Entry{}
+	}
+	if len(e.Inline) > 0 || e.Appendix != nil {
+		l.pushes[idOf(e.Push.Pack.Link)] = e
+	}
+	maps.Copy(l.tails, e.Tails)
+}
+
+func (f *Files) newPack(listed *wal.Pack, inline logged) *localPack {
+	p := &localPack{id: idOf(listed.Link)}
+	e := inline.pushes[p.id]
+	if e != nil && e.Appendix != nil && len(e.Prefixes) > 0 {
+		p.stored = &storedPack{files: f, Pack: listed, appendix: e.Appendix}
+		p.holding = newHolding(p.stored.free)
+		p.file = pack.WithPrefixes(listed.Link.Size, e.Prefixes, p.stored)
+		return p
+	}
+	if e != nil {
+		if file, err := pack.Open(e.Inline); err == nil {
 			p.file = file
-			p.holding = f.inHeap(len(data))
+			p.holding = f.inHeap(len(e.Inline))
 			return p
 		}
 	}
-	p.stored = &storedPack{files: f, Pack: listed, since: time.Now(), tailTurn: make(chan struct{}, 1)}
+	p.stored = &storedPack{files: f, Pack: listed, since: time.Now()}
 	p.holding = newHolding(p.stored.free)
-	tail := inline[listed.Tail.Name()]
+	tail := inline.tails[listed.Tail.Name()]
 	if tail != nil {
 		tail, _ = p.stored.setTail(tail) // If it is bad it is read again, by someone who can be told.
 	}
@@ -57,7 +92,7 @@ func (f *Files) newPack(listed *wal.Pack, inline map[string][]byte) *localPack {
 // It is never changed, apart from the spare capacity of listed.
 type packList struct {
 	of *wal.State
-	// listed is in step with the state's packs. Stored is those of them that are not just in memory.
+	// listed is in step with the state's packs. Stored is those of them that are not small.
 	listed, stored []*localPack
 	// all has every pack, and live those on which a push may depend.
 	all, live *pack.Set
@@ -71,7 +106,7 @@ type packList struct {
 }
 
 // next returns the list for a later state, and lets go of the packs that it lacks.
-func (l packList) next(files *Files, state *wal.State, inline map[string][]byte) packList {
+func (l packList) next(files *Files, state *wal.State, inline logged) packList {
 	extends := l.of != nil && len(l.listed) <= len(state.Packs) && slices.Equal(l.of.Packs, state.Packs[:len(l.listed)])
 	if !extends || l.of.Generation != state.Generation {
 		return l.relist(files, state, inline)
@@ -101,19 +136,19 @@ func (l *packList) add(listed *wal.Pack, p *localPack) *localPack {
 		l.unfoldedBytes += listed.Link.Size
 	}
 	l.listed = append(l.listed, p)
-	if p.stored != nil {
+	if !p.isSmall() {
 		l.stored = append(l.stored, p)
 	}
 	return p
 }
 
 // relist follows a repack, a collection or a restore. A name always stands for the same bytes.
-func (l packList) relist(files *Files, state *wal.State, inline map[string][]byte) packList {
+func (l packList) relist(files *Files, state *wal.State, inline logged) packList {
 	// Tens of thousands may have been pushed during a fold. They follow its inputs, and are found with no name.
 	stayed, from := l.keptEnd(state)
-	unlisted := make(map[string]*localPack, len(l.listed)-len(stayed))
+	unlisted := make(map[packID]*localPack, len(l.listed)-len(stayed))
 	for _, p := range l.listed[:len(l.listed)-len(stayed)] {
-		unlisted[p.name] = p
+		unlisted[p.id] = p
 	}
 	next := packList{of: state, listed: make([]*localPack, 0, len(state.Packs))}
 	all, live := make([]*pack.File, 0, len(state.Packs)), make([]*pack.File, 0, len(state.Packs))
@@ -122,8 +157,8 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 		if i >= from && i < from+len(stayed) {
 			p = stayed[i-from]
 		} else {
-			p = unlisted[listed.Link.Name()]
-			delete(unlisted, listed.Link.Name())
+			p = unlisted[idOf(listed.Link)]
+			delete(unlisted, idOf(listed.Link))
 		}
 		if p == nil {
 			p = files.previewed(listed)
@@ -140,13 +175,13 @@ func (l packList) relist(files *Files, state *wal.State, inline map[string][]byt
 	var replaced []*pack.File
 	var foldedBytes int64
 	for i, p := range l.listed[:len(l.listed)-len(stayed)] {
-		if unlisted[p.name] == nil {
+		if unlisted[p.id] == nil {
 			continue
 		}
 		if !l.of.Packs[i].Condemned {
 			replaced = append(replaced, p.file)
 		}
-		if p.stored == nil {
+		if p.isSmall() && p.file.IsOpen() {
 			foldedBytes += p.file.Size()
 		}
 		if p.stored != nil {
@@ -193,7 +228,7 @@ func (s *Set) countFolded(bytes int64) {
 // relistLocked makes the pack list of the read state anew.
 func (f *follower) relistLocked() {
 	if f.current != nil {
-		f.packs = f.packs.relist(f.Files, f.current.state, nil)
+		f.packs = f.packs.relist(f.Files, f.current.state, logged{})
 		f.publishLocked(step{head: f.current.head, state: f.current.state})
 	}
 }
@@ -216,7 +251,7 @@ func keepsLiveObjects(old, later *wal.State) bool {
 
 // hasLostPacks reports whether a later list lacks any of these that may have to be read.
 func (l packList) hasLostPacks() bool {
-	return slices.ContainsFunc(l.stored, func(p *localPack) bool { return p.stored.unlisted.Load() })
+	return slices.ContainsFunc(l.listed, func(p *localPack) bool { return p.stored != nil && p.stored.unlisted.Load() })
 }
 
 // young returns the newest stored packs that make up some bytes, large blobs not counted.
@@ -245,14 +280,11 @@ func unopened(among []*localPack) (packs []*localPack) {
 
 // openAll reads the tails of some packs side by side.
 func openAll(ctx context.Context, packs []*localPack) error {
-	var group errgroup.Group
-	group.SetLimit(pack.MaxOpenings)
-	for _, p := range packs {
-		if !p.file.IsOpen() {
-			group.Go(guard.Func(func() error { return p.file.Open(ctx) }))
-		}
+	files := make([]*pack.File, len(packs))
+	for i, p := range packs {
+		files[i] = p.file
 	}
-	return group.Wait()
+	return pack.OpenAll(ctx, files)
 }
 
 // startOpening has the tails of some packs read in the background.

@@ -76,12 +76,12 @@ func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
 	if err := cbor.Unmarshal(message, &sent); err != nil || r == nil || !listed.Link.Valid() {
 		return err
 	}
-	p := r.newPack(listed, nil)
+	p := r.newPack(listed, logged{})
 	if sent.Bytes < listed.Link.Size { // The rest would take as much of every link as the pushes do.
 		p.stored.prefetched.Store(true)
 		p.stored.warmingResumes = time.Now().Add(bulkPause)
 	}
-	if _, known := r.previews.LoadOrStore(p.name, p); known {
+	if _, known := r.previews.LoadOrStore(idOf(listed.Link), p); known {
 		p.release()
 		return nil
 	}
@@ -93,7 +93,7 @@ func (s *Set) spreadPreview(repo wal.Repo, message []byte) error {
 		}
 		clock.Sleep(r.Context(), previewLife)
 		r.mu.Lock()
-		r.previews.Delete(p.name)
+		r.previews.Delete(idOf(listed.Link))
 		r.mu.Unlock()
 		p.release()
 	})
@@ -117,7 +117,7 @@ func (p *localPack) readAhead(ctx context.Context, start int64) {
 func (f *Files) previewed(listed *wal.Pack) *localPack {
 	f.mu.Lock() // So that the preview does not end before it is retained.
 	defer f.mu.Unlock()
-	value, ok := f.previews.Load(listed.Link.Name())
+	value, ok := f.previews.Load(idOf(listed.Link))
 	if !ok {
 		return nil
 	}

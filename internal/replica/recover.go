@@ -92,6 +92,7 @@ func (r *Replica) awaitCheckpoint(ctx context.Context) error {
 // It fails if the checkpoint cannot be loaded, though the replica goes on following the log, and trying.
 func (r *Replica) AwaitBase(ctx context.Context, checkpoint wal.Position) (*Snapshot, error) {
 	earlier := r.log.observe().rebaseFailure
+	r.log.wantBase(checkpoint)
 	var (
 		moved   bool
 		failure error

@@ -163,13 +163,13 @@ func (s *Snapshot) successor(ctx context.Context) (*Snapshot, error) {
 // Files returns the given packs of the snapshot, open, in order. Reading one that has since
 // been replaced may fail with [pack.ErrGone].
 func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, error) {
-	byName := make(map[string]*localPack, len(s.Packs))
+	byID := make(map[packID]*localPack, len(s.Packs))
 	for _, p := range s.current.packs.listed {
-		byName[p.name] = p
+		byID[p.id] = p
 	}
 	local, files := make([]*localPack, len(packs)), make([]*pack.File, len(packs))
 	for i, wanted := range packs {
-		if local[i] = byName[wanted.Link.Name()]; local[i] == nil {
+		if local[i] = byID[idOf(wanted.Link)]; local[i] == nil {
 			return nil, fmt.Errorf("%s: %w", wanted.Link.Name(), pack.ErrGone)
 		}
 		files[i] = local[i].file
@@ -180,7 +180,7 @@ func (s *Snapshot) Files(ctx context.Context, packs []*wal.Pack) ([]*pack.File, 
 // Unlisted opens a pack that is in the bucket, and that the log does not link yet. It lasts as long as s.
 // Tail is nil unless the caller has it. Reading fails with [pack.ErrGone] if the bucket lacks the pack.
 func (s *Snapshot) Unlisted(ctx context.Context, link *wal.Pack, tail []byte) (*pack.Set, error) {
-	p := s.replica.newPack(link, map[string][]byte{link.Tail.Name(): tail})
+	p := s.replica.newPack(link, logged{tails: map[string][]byte{link.Tail.Name(): tail}})
 	p.stored.unlisted.Store(true)
 	s.mu.Lock()
 	s.pins = append(s.pins, p.holding)

@@ -45,6 +45,8 @@ var ended = func() context.Context {
 type storedPack struct {
 	files *Files
 	*wal.Pack
+	// appendix, unless nil, has the pack.
+	appendix *wal.Appendix
 	// since is when the replica learnt of it.
 	since time.Time
 	// These belong to [warmer.warm].
@@ -60,6 +62,8 @@ type storedPack struct {
 	head *blocks.File
 	mu   sync.Mutex
 	tail []byte
+	// isFreed says that a tail is no longer counted. An old snapshot can still read a pack that it does not pin.
+	isFreed bool
 	// tailTurn is taken to read the tail. It is a channel, since a wait for it ends with its context.
 	tailTurn chan struct{}
 }
@@ -111,13 +115,16 @@ func (p *storedPack) setTail(tail []byte) (_ []byte, err error) {
 		}
 	}
 	p.tail = tail
-	p.files.countHeap(int64(len(tail)))
+	if !p.isFreed {
+		p.files.countHeap(int64(len(tail)))
+	}
 	return tail, nil
 }
 
 func (p *storedPack) free() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.isFreed = true
 	p.files.countHeap(-int64(len(p.tail)))
 	if p.head != nil {
 		p.head.Release()
@@ -132,6 +139,11 @@ func (p *storedPack) knownTail() []byte {
 
 // readTail lets one caller read at a time, so that those who waited find the tail.
 func (p *storedPack) readTail(ctx context.Context, link bucket.Link) ([]byte, error) {
+	p.mu.Lock()
+	if p.tailTurn == nil {
+		p.tailTurn = make(chan struct{}, 1)
+	}
+	p.mu.Unlock()
 	select {
 	case p.tailTurn <- struct{}{}:
 		defer func() { <-p.tailTurn }()
@@ -140,6 +152,9 @@ func (p *storedPack) readTail(ctx context.Context, link bucket.Link) ([]byte, er
 	}
 	if tail := p.knownTail(); tail != nil {
 		return tail, nil
+	}
+	if data, ok := p.readAppended(ctx); ok {
+		return p.setTail(data)
 	}
 	tail, err := p.files.set.blocks.Read(ctx, link, p.files.route(link))
 	if err != nil {

@@ -158,6 +158,30 @@ type rebasing struct {
 	loadingRebase bool
 	// rebase is loaded, and waits for the goroutine that advances the replica.
 	rebase *rebase
+	// rebased is when the replica last moved, and rebasedIn the state's generation then.
+	rebased   time.Time
+	rebasedIn wal.Generation
+	// wantedBase is the latest checkpoint for which anyone has waited.
+	wantedBase wal.Position
+}
+
+// A fast log has a checkpoint every second, and reading each would cost a replica as many bytes as the records do.
+// So it moves only as often as on a calm log, unless someone waits, or a sweep may take the files of its present one.
+const fastRebaseGap = 10 * time.Second
+
+func (f *follower) putsOffRebaseLocked() bool {
+	s := f.current.state
+	return s.IsFast() && s.Base >= f.wantedBase && s.Generation == f.rebasedIn && time.Since(f.rebased) < fastRebaseGap
+}
+
+// wantBase has the replica move to a checkpoint as soon as it can.
+func (f *follower) wantBase(checkpoint wal.Position) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.wantedBase = max(f.wantedBase, checkpoint)
+	if f.current != nil {
+		f.startRebaseLocked()
+	}
 }
 
 type rebase struct {
@@ -168,7 +192,7 @@ type rebase struct {
 // startRebaseLocked is called for each new read state.
 func (f *follower) startRebaseLocked() {
 	checkpoint := f.current.head.Index.Checkpoint
-	if f.loadingRebase || f.rebase != nil || checkpoint.Position <= f.current.state.Base {
+	if f.loadingRebase || f.rebase != nil || checkpoint.Position <= f.current.state.Base || f.putsOffRebaseLocked() {
 		return
 	}
 	f.loadingRebase = true
@@ -226,6 +250,7 @@ func (f *follower) setRebaseLocked(base *rebase) {
 func (f *follower) applyRebaseLocked() {
 	if base := f.rebase; base.manifest.Position > f.current.state.Base {
 		next := step{head: f.current.head, state: f.current.state.Clone()}
+		f.rebased, f.rebasedIn = time.Now(), next.state.Generation
 		next.state.Rebase(base.manifest, opened(base.tables))
 		if base.manifest.Position >= next.state.Born { // Else the state keeps its own.
 			next.tables, f.rebase = base.tables, nil

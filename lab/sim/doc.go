@@ -9,7 +9,7 @@
 // (late_test.go), one who restores exports and undeletes (recover_test.go), a client
 // that publishes derived files (derive_test.go), clones whose packs are swept under them (swept_test.go),
 // agents who land changes (land_test.go) or have them wait for checks (gate_test.go), purges of secrets (purge_test.go), repacks that run out of budget (starved_test.go), or an older
-// bucket that is put back by hand (restore_test.go). Others aim at what is too rare elsewhere (twins_test.go, aimed_test.go, copies_test.go, crowded_test.go, stray_test.go, listed_test.go).
+// bucket that is put back by hand (restore_test.go). Others aim at what is too rare elsewhere (twins_test.go, aimed_test.go, copies_test.go, crowded_test.go, appendix_test.go, stray_test.go, listed_test.go).
 //
 // A referee (referee_test.go) stands inside the store and sees every swap as it
 // lands. So it knows the one true order, and can check each answer against it

@@ -26,6 +26,7 @@ func allBugs(yield func(bug, int) bool) {
 		firstLandingSeed: landingBugs, firstTwinSeed: twinBugs, firstAlikeSeed: alikeBugs, firstSlowRestoreSeed: slowRestoreBugs,
 		firstCopySeed: copyBugs, firstCrowdedSeed: crowdedBugs, firstGateSeed: gateBugs, firstStraySeed: strayBugs,
 		firstListedSeed: listedBugs, firstSealedSeed: sealedBugs, firstRedirectSeed: redirectBugs, firstScatteredSeed: scatteredBugs,
+		firstAppendixSeed: appendixBugs,
 	} {
 		for _, b := range list {
 			if !yield(b, firstSeed) {

@@ -25,7 +25,7 @@ import (
 const firstPurgeSeed = 1 << 16
 
 func (w *world) purges() bool {
-	return (w.seed >= firstPurgeSeed && w.seed < 2*firstPurgeSeed) || (w.seals() && w.seed%4 == 2)
+	return (w.seed >= firstPurgeSeed && w.seed < 2*firstPurgeSeed) || (w.seals() && w.seed%4 == 2) || w.triesAppendices()
 }
 
 func TestSchedulesWithPurges(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -295,6 +296,10 @@ func (r *referee) judgeLocked(e *wal.Entry) {
 func (r *referee) judgePushLocked(e *wal.Entry, verdict wal.Verdict) {
 	a, refs := r.attempts[e.Push.Options[0]], r.now.refs
 	r.w.count("verdict: "+verdict.Code.String(), 1)
+	if e.Appendix != nil {
+		must(r.fetch(context.Background(), e.Push.Pack.Link))
+		r.w.count(fmt.Sprint("pack in an appendix, accepted: ", verdict.Code == wal.Accepted), 1)
+	}
 	switch verdict.Code {
 	case wal.Moved:
 		if u := a.updates[verdict.Update]; refs[u.Name] == u.Old {

@@ -125,6 +125,9 @@ func (w *world) weatherStorm() (forks []*fork) {
 	for i := 0; w.purges() && i < 2; i++ {
 		actors.Go(func() { w.newClient(fmt.Sprint("leaker", i)).leakAround(ctx, w.leaks) })
 	}
+	if w.triesAppendices() {
+		actors.Go(func() { w.newClient("leaky rush").leakInRushes(ctx, w.leaks) })
+	}
 	if w.purges() {
 		actors.Go(func() { w.newClient("purger").purgeAround(ctx, w.leaks) })
 	}

@@ -153,6 +153,9 @@ func newWorld(t *testing.T, seed uint64) *world {
 	case w.restoresSlowly():
 		w.recovers, w.forks = true, false
 		w.retain, w.gcGap = time.Second, time.Second
+	case w.triesAppendices():
+		w.storm, w.floods, w.gcGap = 20*time.Second, false, min(w.gcGap, 4*time.Second)
+		w.forks, w.recovers = seed%2 == 0, seed%2 == 1
 	case w.isCrowded():
 		w.storm, w.floods, w.gcGap = 20*time.Second, false, min(w.gcGap, 4*time.Second)
 		w.restores = seed%3 == 0

@@ -17,6 +17,8 @@ type finder struct {
 	shelf  *shelf
 	// groupedForms counts the forms in groups.
 	groupedForms int
+	// groupsUnopened says that some file has joined a group by its prefixes alone.
+	groupsUnopened bool
 	// preferred is that of [Set.Preferring].
 	preferred []*group
 	// trunk is that of [Set.PreferringFiles].
@@ -42,11 +44,12 @@ func (x *finder) add(files []*File) {
 	small, keys := make([]member, 0, len(files)), make([]groupKey, 0, usualRows*len(files))
 	for i, f := range files {
 		grouped := false
-		if f.hasIndexInTail() && f.count <= maxGroupedRows {
+		if f.keys.Load() != nil || (f.hasIndexInTail() && f.count <= maxGroupedRows) {
 			keys, grouped = appendKeys(keys, f, len(small), false)
 		}
 		if grouped {
 			small = append(small, member{f, x.count + i})
+			x.groupsUnopened = x.groupsUnopened || !f.IsOpen()
 		} else { // If f is damaged, lookups will report it.
 			large = append(large, member{f, x.count + i})
 		}
@@ -94,7 +97,7 @@ func (x *finder) oldestBefore(ctx context.Context, id *git.ID, place int) (o Obj
 		}
 		var form Object
 		var first member
-		if first, err = g.oldest(id, &form); first.File != nil && first.place < place {
+		if first, err = g.oldest(ctx, id, &form); first.File != nil && first.place < place {
 			return form, true, nil
 		}
 	}
@@ -104,7 +107,7 @@ func (x *finder) oldestBefore(ctx context.Context, id *git.ID, place int) (o Obj
 // find tries the groups first, which hold what was just pushed. It opens no pack if an open one will do.
 func (x *finder) find(ctx context.Context, id *git.ID, suits criterion, o *Object) (found bool, _ error) {
 	for _, g := range x.groups {
-		if ok, err := g.find(id, suits, o); ok || err != nil {
+		if ok, err := g.find(ctx, id, suits, o); ok || err != nil {
 			return ok, err
 		}
 	}
@@ -141,7 +144,7 @@ func (x *finder) find(ctx context.Context, id *git.ID, suits criterion, o *Objec
 
 func (x *finder) findPreferred(id *git.ID, suits criterion, o *Object) bool {
 	for _, g := range x.preferred {
-		if ok, _ := g.find(id, suits, o); ok { // After an error, the Set's own packs have the object.
+		if ok, _ := g.find(context.Background(), id, suits, o); ok { // After an error, the Set's own packs have the object.
 			return true
 		}
 	}

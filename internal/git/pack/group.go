@@ -34,10 +34,14 @@ type groupKey uint64
 // groupSalt keeps a client from choosing ids that share a slot.
 var groupSalt = rand.Uint64() | 1
 
-func groupHash(id *git.ID) uint32 { return uint32(le.Uint64(id.Head()[:]) * groupSalt >> 32) }
+func groupHash(id *git.ID) uint32 { return prefixHash(id.Head()[:PrefixBytes]) }
+
+func prefixHash(prefix []byte) uint32 {
+	return uint32((uint64(le.Uint32(prefix)) | uint64(le.Uint16(prefix[4:]))<<32) * groupSalt >> 32)
+}
 
 // appendKeys appends the keys of the objects of f, or with onlyTail of those that need no block. It is to be the file numbered n.
-// That fails for a damaged file. The index must be in the tail, so that neither this nor a lookup waits.
+// That fails for a damaged file. It must have its keys, or its index in its tail, so that this does not wait.
 func appendKeys(keys []groupKey, f *File, n int, onlyTail bool) ([]groupKey, bool) {
 	had := len(keys)
 	if known := f.keys.Load(); known != nil {
@@ -102,15 +106,23 @@ func (g *group) after(i int) int {
 	return i + 1
 }
 
+// loadKey returns the object in a key's row.
+func (f *File) loadKey(ctx context.Context, key groupKey, o *Object) error {
+	if err := f.Open(ctx); err != nil {
+		return err
+	}
+	return f.load(ctx, int(key&maxGroupedRows)-1, o)
+}
+
 // find looks for a form of id that suits.
-func (g *group) find(id *git.ID, suits criterion, o *Object) (bool, error) {
+func (g *group) find(ctx context.Context, id *git.ID, suits criterion, o *Object) (bool, error) {
 	hash := groupHash(id)
 	for i := g.home(hash); g.slots[i] != 0; i = g.after(i) {
 		key := g.slots[i]
 		if uint32(key>>32) != hash {
 			continue
 		}
-		err := g.files[uint32(key)>>keyRowBits].load(context.Background(), int(key&maxGroupedRows)-1, o)
+		err := g.files[uint32(key)>>keyRowBits].loadKey(ctx, key, o)
 		if err != nil || (o.ID == *id && suits.passes(o)) {
 			return err == nil, err
 		}
@@ -119,7 +131,7 @@ func (g *group) find(id *git.ID, suits criterion, o *Object) (bool, error) {
 }
 
 // oldest returns the first file that holds id, and its form there.
-func (g *group) oldest(id *git.ID, o *Object) (first member, err error) {
+func (g *group) oldest(ctx context.Context, id *git.ID, o *Object) (first member, err error) {
 	var form Object
 	hash := groupHash(id)
 	for i := g.home(hash); g.slots[i] != 0; i = g.after(i) {
@@ -128,7 +140,7 @@ func (g *group) oldest(id *git.ID, o *Object) (first member, err error) {
 			continue
 		}
 		m := g.files[uint32(key)>>keyRowBits]
-		if err := m.load(context.Background(), int(key&maxGroupedRows)-1, &form); err != nil {
+		if err := m.loadKey(ctx, key, &form); err != nil {
 			return member{}, err
 		}
 		if form.ID == *id && (first.File == nil || m.place < first.place) {

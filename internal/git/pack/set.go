@@ -68,7 +68,7 @@ func (s *Set) Backward(yield func(*File) bool) {
 	}
 }
 
-// Len returns the number of stored forms in those of Files that are open.
+// Len returns the number of stored forms in those of Files that are open, or have prefixes.
 func (s *Set) Len() int {
 	forms := s.finder.groupedForms
 	for _, m := range s.finder.shelf.members {
@@ -190,7 +190,11 @@ const MaxIndexLoads = 8
 // Opened returns a Set whose packs are open, and which prefers no other forms to their own. That is s, or the present
 // Set if one of s's packs is gone.
 func (s *Set) Opened() (*Set, error) {
-	if err := openAll(s.context(), s.finder.shelf.members); !s.movesOn(err) {
+	err := openAll(s.context(), s.finder.shelf.members)
+	if err == nil && s.finder.groupsUnopened {
+		err = OpenAll(s.context(), s.Files())
+	}
+	if !s.movesOn(err) {
 		return s.Preferring(Tails{}).PreferringFiles(nil), err
 	}
 	later, err := s.Later()

@@ -3,12 +3,8 @@ package pack
 import (
 	"context"
 	"math/bits"
-	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -100,14 +96,12 @@ func (h *shelf) young() (first int) {
 	return first
 }
 
-// openAll reads the tails of some members side by side.
 func openAll(ctx context.Context, members []member) error {
-	var group errgroup.Group
-	group.SetLimit(MaxOpenings)
-	for _, m := range slices.Backward(members) {
+	var files []*File
+	for _, m := range members {
 		if !m.IsOpen() {
-			group.Go(guard.Func(func() error { return m.Open(ctx) }))
+			files = append(files, m.File)
 		}
 	}
-	return group.Wait()
+	return OpenAll(ctx, files)
 }

@@ -238,10 +238,10 @@ func (s *Service) deliverShared(r route, call *sharedCall) (Head, error) {
 	ctx := call.ctx
 	isCrowd := len(call.proposals) >= wal.MinStoredEntries && call.proposals[0].Lead >= fastLead
 	if call.bytes >= wal.MinStoredBytes || isCrowd || slices.ContainsFunc(call.proposals, isHeavy) {
-		record, data := wal.NewRecord(call.generation, call.proposals)
-		s.config.OnStored(record.Link(r.repo).Key, data)
-		if _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, record, data); err == nil {
-			head, err := s.deliver(ctx, r, parcel{stored: &wal.StoredRecord{Record: record}}, call.known)
+		stored, file := wal.NewStoredRecord(call.generation, call.proposals, s.config.Peers.Self().Name)
+		s.config.OnStored(stored.Record.Link(r.repo).Key, file)
+		if _, err := s.storeOf(r.repo, bucket.HedgeIf(true)).putRecord(ctx, stored.Record, file); err == nil {
+			head, err := s.deliver(ctx, r, parcel{stored: stored}, call.known)
 			if head.Known() {
 				s.metrics.stored.Inc()
 			}

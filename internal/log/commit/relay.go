@@ -74,7 +74,6 @@ func (r *readWinner) run(ctx context.Context, s store) {
 func (s store) passOn(ctx context.Context, record wal.RecordRef) []byte {
 	link, data := record.Link(s.repo), bytes.Clone(record.Carried)
 	if data == nil && link.Size >= wal.MinStoredBytes {
-		s.config.OnLink(s.repo, link)
 		return nil
 	}
 	if data == nil {

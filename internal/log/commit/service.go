@@ -57,10 +57,8 @@ type Config struct {
 	// OnRecord is called for each record as it is sent to the bucket, so that replicas can
 	// have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
-	// OnStored takes its place for a record that this server writes for another to link.
-	OnStored func(key string, data []byte)
-	// OnLink is called as such a record reaches this server as its committer.
-	OnLink func(repo wal.Repo, link bucket.Link)
+	// OnStored is given the whole file of a record that this server writes for a committer to link. That then calls OnRecord.
+	OnStored func(key string, file []byte)
 	// OnCommit is called for each swap that this server wins.
 	OnCommit func(repo wal.Repo, head Head, added Added)
 	// OnRival is called for the swaps of another that this server passes on to its peers.
@@ -154,8 +152,8 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 	for _, r := range requests {
 		r.ctx = ctx
 		r.done = done
-		if r.stored != nil {
-			s.config.OnLink(repo, r.stored.Record.Link(repo))
+		if r.stored != nil && r.stored.Entries != nil {
+			s.config.OnRecord(repo, r.stored.Record.Link(repo).Key, r.stored.Entries)
 		}
 	}
 	c, err := s.handle(repo, arrival{requests, known})

@@ -147,6 +147,9 @@ func (w *swap) commit(m *machine) {
 		added.RecordBytes += b.record.Size
 		for _, r := range b.requests {
 			added.PackBytes += r.proposal.PackBytes
+			if r.stored != nil {
+				added.RecordBytes += r.stored.AppendixBytes
+			}
 		}
 		m.waiting.finish(result{head: head}, b.requests...)
 	}
@@ -154,7 +157,7 @@ func (w *swap) commit(m *machine) {
 	m.do(publish{head, added})
 }
 
-// Added is what one swap has linked: records, and clients' packs that are stored apart from them.
+// Added is what one swap has linked: records with their appendices, and clients' packs that are stored apart from them.
 type Added struct {
 	RecordBytes, PackBytes int64
 }

@@ -104,7 +104,7 @@ func newServer(w *world, name string) *server {
 	s.Service = New(Config{
 		Bucket: &s.bucket, Peers: s, Watchdog: cluster.NewWatchdog(w.Context(), s), Log: slog.New(slog.DiscardHandler),
 		OnRecord: func(wal.Repo, string, []byte) {}, OnStored: func(string, []byte) {}, OnCommit: func(wal.Repo, Head, Added) {},
-		OnLink: func(wal.Repo, bucket.Link) {}, OnRival: func(wal.Repo, Head) {},
+		OnRival: func(wal.Repo, Head) {},
 	})
 	return s
 }

@@ -120,6 +120,9 @@ type Entry struct {
 
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
+	// Appendix, unless nil, has that pack instead, and Prefixes is then its [pack.File.AppendPrefixes].
+	Appendix *Appendix `cbor:"-"`
+	Prefixes []byte    `cbor:"-"`
 }
 
 // An operation is what an entry does. It changes the repository only if it accepts.
@@ -230,6 +233,8 @@ func (e *Entry) validate() error {
 		return errors.New("stack is malformed")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
+	case e.Repack != nil && e.Repack.Run != nil && (e.Format < Format9 || len(e.Repack.Inputs) != 1):
+		return errors.New("repack has a malformed run")
 	case e.Seal != nil && !e.Seal.valid():
 		return errors.New("segment is malformed")
 	case e.Format < Format9 && e.namesSHA256():

@@ -6,6 +6,9 @@ func isWriteNonce(rest []byte) bool { return len(rest) == 1+len(Nonce{}) && rest
 
 // WithoutWriteNonce returns the record in an object.
 func WithoutWriteNonce(object []byte) []byte {
+	if hasAppendix(object) {
+		return object
+	}
 	rest := object[min(headerBytes, len(object)):]
 	for len(rest) > 0 && !isWriteNonce(rest) {
 		e, after, err := cutEntry(rest)

@@ -133,13 +133,15 @@ type Repack struct {
 	// Places is for a stage or a drop whose inputs are not a run. It has, for each output, the number of
 	// the input before which that goes. Otherwise they all go before the first. Only format 9 has it.
 	Places []int `cbor:"20,keyasint,omitempty"`
+	// Run, unless nil, stands for the inputs, and Inputs then names only the first. Only format 9 has it. See [Repack.NameInputs].
+	Run *Run `cbor:"21,keyasint,omitempty"`
 }
 
 func (r *Repack) apply(s *State, e *Entry) (Verdict, error) {
 	if e.Generation != s.Generation || slices.ContainsFunc(r.Outputs, func(p *Pack) bool { return !s.MayLink(p) }) {
 		return verdict(Stale)
 	}
-	at, ok := s.find(r.Inputs)
+	at, ok := r.findInputs(&s.PackList)
 	if !ok || r.Forked != s.Log.Forked {
 		return verdict(Outdated)
 	}

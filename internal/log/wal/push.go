@@ -131,7 +131,7 @@ func (s *State) Try(p *Push, actor string) (Verdict, error) {
 
 // checkObjects returns [Stale] if the push's objects may have been collected.
 func (p *Push) checkObjects(s *State, e *Entry) Code {
-	mayBeSwept := p.Pack != nil && len(e.Inline) == 0 && !s.MayLink(p.Pack)
+	mayBeSwept := p.Pack != nil && len(e.Inline) == 0 && e.Appendix == nil && !s.MayLink(p.Pack)
 	if e.Generation != s.Generation || mayBeSwept {
 		return Stale
 	}

@@ -56,28 +56,6 @@ func (r RecordRef) Link(repo Repo) bucket.Link {
 // maxBytes bounds the encoded size of r, once it is no longer carried.
 func (r RecordRef) maxBytes() int { return 44 + 34*len(r.Sums) }
 
-// A StoredRecord is a record of pushes that their receiver has written. Its committer never sees the entries.
-type StoredRecord struct {
-	_      struct{} `cbor:",toarray"`
-	Record RecordRef
-	Write  write8
-}
-
-// Encode returns it as it is sent to a committer.
-func (s *StoredRecord) Encode() []byte { return must(encoding.Marshal(s)) }
-
-// DecodeStoredRecord is the inverse of [StoredRecord.Encode].
-func DecodeStoredRecord(repo Repo, data []byte) (*StoredRecord, error) {
-	s := new(StoredRecord)
-	if err := decoding.Unmarshal(data, s); err != nil {
-		return nil, err
-	}
-	if r := s.Record; !r.Link(repo).Valid() || r.Entries == 0 || r.Closes > 0 || r.Carried != nil {
-		return nil, fmt.Errorf("%w: a stored record is malformed", ErrFormat)
-	}
-	return s, nil
-}
-
 // A Proposal is an entry in the form in which it travels and is stored: the
 // entry, then its inline pack, each after its length. A record is a header and
 // a run of proposals.
@@ -104,6 +82,7 @@ type Proposal struct {
 	leavesAlive                      bool
 	after                            Fingerprint
 	skips                            Position
+	format                           Format
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
@@ -122,7 +101,7 @@ func newProposal(e *Entry, data []byte) Proposal {
 		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
 		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
-		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil,
+		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil, format: e.Format,
 	}
 }
 
@@ -167,7 +146,6 @@ func ParseProposals(data []byte) ([]Proposal, error) {
 
 // NewRecord joins proposals into a record of generation g.
 func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
-	ref := RecordRef{Generation: g, Nonce: NewNonce(), Entries: uint64(len(proposals))}
 	size := headerBytes
 	for _, p := range proposals {
 		size += len(p.Bytes)
@@ -175,6 +153,14 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 	data := append(make([]byte, 0, size), header(magicRecord)...)
 	for _, p := range proposals {
 		data = append(data, p.Bytes...)
+	}
+	return refOf(g, proposals, data), data
+}
+
+// refOf describes a new record, whose bytes are data.
+func refOf(g Generation, proposals []Proposal, data []byte) RecordRef {
+	ref := RecordRef{Generation: g, Nonce: NewNonce(), Entries: uint64(len(proposals))}
+	for _, p := range proposals {
 		ref.Entries = min(ref.Entries+uint64(p.skips), uint64(MaxSkippedTo)+1) // The sum must not wrap around.
 		if p.closes {
 			ref.Closes++
@@ -184,7 +170,7 @@ func NewRecord(g Generation, proposals []Proposal) (RecordRef, []byte) {
 	}
 	link := bucket.NewLink("", data)
 	ref.Size, ref.Sums = link.Size, link.Sums
-	return ref, data
+	return ref
 }
 
 // Read returns the record's entries, from the index if that carries them.
@@ -209,6 +195,12 @@ func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
 		return nil, err
 	}
 	var entries []*Entry
+	if hasAppendix(data) {
+		if entries, err = decodeWithAppendix(key, data); err != nil {
+			return nil, fmt.Errorf("%s: %w", key, err)
+		}
+		return entries, nil
+	}
 	for len(rest) > 0 && !isWriteNonce(rest) {
 		var e *Entry
 		e, rest, err = cutEntry(rest)
@@ -228,26 +220,34 @@ func (r RecordRef) Decode(repo Repo, data []byte) ([]*Entry, error) {
 }
 
 func cutEntry(data []byte) (*Entry, []byte, error) {
-	body, rest, err := CutField(data)
+	body, inline, rest, err := cutFields(data)
 	if err != nil {
 		return nil, nil, err
 	}
-	inline, rest, err := CutField(rest)
-	if err != nil {
-		return nil, nil, err
+	e, err := parseEntry(body, inline)
+	return e, rest, err
+}
+
+func cutFields(data []byte) (first, second, rest []byte, err error) {
+	if first, rest, err = CutField(data); err == nil {
+		second, rest, err = CutField(rest)
 	}
+	return first, second, rest, err
+}
+
+func parseEntry(body, inline []byte) (*Entry, error) {
 	e, err := decodeEntry(body)
 	if err == nil {
 		e.Inline = inline
 		err = e.validate()
 	}
 	if err != nil {
-		return nil, nil, undecodable("entry", err)
+		return nil, undecodable("entry", err)
 	}
 	if e.Format > NewestFormat {
-		return nil, nil, fmt.Errorf("%w: an entry has format %d", ErrVersion, e.Format)
+		return nil, fmt.Errorf("%w: an entry has format %d", ErrVersion, e.Format)
 	}
-	return e, rest, nil
+	return e, nil
 }
 
 // decodeEntry goes by the entry's own format and not by its record's, since a committer

@@ -16,6 +16,9 @@ func (s *State) LeadFor(d time.Duration) Position {
 	return min(recent-min(recent, Window), maxLead)
 }
 
+// IsFast reports whether the last push's receiver saw the log take over about 1,400 entries a second.
+func (s *State) IsFast() bool { return s.Pushes.Lead > Window }
+
 // reach returns the earliest position from which an entry may still be landing.
 func (s *State) reach() Position { return s.Position - min(s.Position, Window+s.Pushes.Lead) }
 

@@ -32,7 +32,7 @@ type backlog struct {
 	bytes, packBytes int64
 }
 
-// backlogOf counts only the bytes of the records that the index itself lists.
+// backlogOf counts only the bytes of the records that the index itself lists, and not their appendices.
 func backlogOf(ix *wal.Index) backlog {
 	b := backlog{from: ix.Checkpoint.Position, entries: ix.Position - ix.Checkpoint.Position}
 	at := ix.Position

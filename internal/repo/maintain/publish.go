@@ -117,9 +117,8 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 	if !w.appliesTo(s) {
 		return wal.Outdated, nil
 	}
-	e := wal.Entry{Repack: &wal.Repack{
-		Inputs: wal.PackNames(w.inputs), Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked,
-	}}
+	e := wal.Entry{Repack: &wal.Repack{Outputs: w.outputs, Stage: w.stage, KeepLargeBlobs: w.keepLargeBlobs, Forked: w.base.Log.Forked}}
+	e.Repack.NameInputs(w.base, w.inputs, w.Replica.Format())
 	if code, err := w.upload(ctx, s, &e); err != nil || code != wal.Accepted {
 		return code, err
 	}

@@ -86,7 +86,7 @@ func (r *repair) pass(ctx context.Context) (forks []wal.Repo, _ error) {
 	return forks, err
 }
 
-// everything is pass for all but the records of which only packs are in use.
+// everything is pass for all but the records.
 func (r *repair) everything(ctx context.Context, repo wal.Repo) (forks []wal.Repo, _ error) {
 	state, err := r.files(ctx, repo)
 	if state == nil || err != nil {
@@ -167,7 +167,7 @@ type repair struct {
 	done     Repaired
 	// checked has the keys that have been read, so that what many forks share is read once.
 	checked map[string]bool
-	// parts has what has been read of the records of which only packs are in use. Another fork may use another of their packs,
+	// parts has what has been read of the records. Another fork may use another of their packs,
 	// so those keys are never checked. For each that is damaged, damagedFor has a repository that needs it, and its link is first.
 	parts      map[string][]bucket.Link
 	damagedFor map[string]wal.Repo
@@ -260,10 +260,8 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 	return state, nil
 }
 
-// areWhole reports whether some links into one file are to all of it, and not just to packs in a record.
-func areWhole(links []bucket.Link) bool {
-	return wal.KindOf(links[0].Key) != wal.KindRecord || slices.ContainsFunc(links, func(l bucket.Link) bool { return l.Offset == 0 })
-}
+// areWhole reports whether some links into one file are sure to be to all of it. Even a record's own link leaves out its appendix.
+func areWhole(links []bucket.Link) bool { return wal.KindOf(links[0].Key) != wal.KindRecord }
 
 // recordsInIndex puts back the records that the index carries or keeps, which need no source.
 func (r *repair) recordsInIndex(ctx context.Context, j *jobs.Job) error {
