@@ -7,7 +7,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -21,6 +20,8 @@ type advancing struct {
 	// wanted says that someone has asked for a state, and not only for a head.
 	wanted  bool
 	running bool
+	// preloading says that the first read state is to have its packs opened.
+	preloading bool
 	// resting says that the read state is where [follower.rest] left it.
 	resting bool
 	// resets counts the times that the read state was thrown away. Work that was
@@ -30,21 +31,9 @@ type advancing struct {
 	rebasing
 }
 
-// Preload starts to build the replica, or else to open its packs, if its index is known to
+// Preload starts to build the replica and to open its packs, if its index is known to
 // exist, and reports whether it is. It says nothing of the present.
 func (r *Replica) Preload() bool { return r.log.preload() }
-
-// KnownHash returns the repository's hash, unless the replica has yet to load it, it is open, or the repository may have been deleted.
-// It confirms nothing: a hash that is fixed changes only if the name is deleted and used again.
-func (r *Replica) KnownHash() (git.Hash, bool) {
-	f := r.log
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.current == nil || f.current.state.HashIsOpen() || f.head.Index == nil || f.head.Index.Generation != f.current.state.Generation {
-		return 0, false
-	}
-	return f.current.state.ObjectHash, true
-}
 
 func (f *follower) preload() bool {
 	if v := f.present(); v != nil {
@@ -58,6 +47,7 @@ func (f *follower) preload() bool {
 		return false
 	}
 	f.wanted = true
+	f.preloading = f.current == nil
 	f.startAdvanceLocked()
 	return true
 }
@@ -168,6 +158,10 @@ func (f *follower) advanceOnceLocked() error {
 	}
 	f.publishLocked(next)
 	f.advanced = time.Now()
+	if f.preloading {
+		f.preloading = false
+		f.startOpening(f.packs.young(pack.YoungBytes))
+	}
 	if f.resting && f.wanted {
 		f.resting = false
 		f.updateFeedLocked()

@@ -41,7 +41,7 @@ func (c *Caller) TempDir() string { return c.door.TempDir() }
 // Warmup is how a Git request makes the replica ready. It gives no access to refs or objects.
 type Warmup interface {
 	Preload() bool
-	KnownHash() (git.Hash, bool)
+	KnownHash(context.Context) (git.Hash, bool)
 	Prefetch(prefixes []string)
 }
 

@@ -68,8 +68,7 @@ func (x *exchange) listForFetch() error {
 // objectHash returns what the first answer of protocol v2 needs. That has only capabilities, and the next request confirms the
 // replica, so a hash that is known here is not confirmed. If it is stale, that request is refused, and the client's next try works.
 func (x *exchange) objectHash() (h git.Hash, err error) {
-	x.caller.Warmup().Preload()
-	if h, known := x.caller.Warmup().KnownHash(); known {
+	if h, known := x.caller.Warmup().KnownHash(x.ctx); known {
 		return h, nil
 	}
 	err = x.caller.Serve(x.ctx, x.answering, func(s access.Confirmed) error {
