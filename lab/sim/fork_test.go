@@ -64,7 +64,7 @@ func (c *client) fork(s *server, parent, f *fork) {
 		original, copied := access.Own(s.replicas, from, ""), access.Own(s.replicas, f.repo, "")
 		defer original.Close()
 		defer copied.Close()
-		original.Bind(born)
+		original.Begin(access.NamedAt(born))
 		result, err = s.upkeep.Forks.Fork(ctx, original, copied, forks.Options{})
 		return err
 	})

@@ -31,20 +31,10 @@ func (*Ambiguous) Error() string {
 	return "this could be a late copy of an earlier push, since a ref has changed and changed back, or the repository was deleted"
 }
 
-// LosePosition says that the request has come without the position of its listing. All that is known is that it
-// was sent after a position. If that is zero, it may be as old as the retention window.
-func (c *Caller) LosePosition(sentAfter wal.Position) { c.lostPosition, c.sentAfter = true, sentAfter }
-
-// LoseLabel says that such a request's client is one that is given a label with its position, and may have posted it before.
-func (c *Caller) LoseLabel() { c.lostLabel = true }
-
-// Since returns the position to which the request is bound. It must have had a snapshot.
-func (c *Caller) Since() wal.Position { return c.door.since }
-
 // CheckAmbiguous refuses a push that has lost its position, if it may have been meant for a deleted repository, or a
 // ref which has its old value has also left it. [Caller.Push] does this, unless it has been done.
 func (c *Caller) CheckAmbiguous(ctx context.Context, r push.Request) error {
-	if !c.lostPosition || (c.overRate != nil && !onlyDeletes(r.Updates)) {
+	if !c.origin.isLost() || c.isUnambiguous || (c.overRate != nil && !onlyDeletes(r.Updates)) {
 		return nil
 	}
 	r.Actor = c.Actor()
@@ -64,17 +54,17 @@ func (c *Caller) CheckAmbiguous(ctx context.Context, r push.Request) error {
 		if _, ambiguous := errors.AsType[*Ambiguous](refusal); !ambiguous {
 			return refusal
 		}
-		if made, err := r.WasMade(ctx, s, c.sentAfter); made || err != nil {
+		if made, err := r.WasMade(ctx, s, c.origin.Since); made || err != nil {
 			return cmp.Or(err, refusal)
 		}
 		return &Ambiguous{Position: c.Since(), IfGivenUp: true}
 	})
-	c.lostPosition = err != nil
+	c.isUnambiguous = err == nil
 	return err
 }
 
 func (c copies) checkNoDeparture(ctx context.Context, s *replica.Snapshot, doubtful []history.Departure) error {
-	for _, err := range history.Find(ctx, s.State, s.ReadFile, c.sentAfter, doubtful) {
+	for _, err := range history.Find(ctx, s.State, s.ReadFile, c.origin.Since, doubtful) {
 		if err != nil {
 			return err
 		}
@@ -87,7 +77,7 @@ func (c copies) checkNoDeparture(ctx context.Context, s *replica.Snapshot, doubt
 // if one of its old values shows that it was listed in another repository than the deleted ones.
 func (c copies) checkNotForDeleted(ctx context.Context, s *replica.Snapshot, updates []wal.Update) error {
 	deletedLately := s.Life == wal.Deleted || len(s.Log.Recoverable) > 0
-	if !deletedLately || (c.sentAfter > 0 && s.Log.Deleted <= c.sentAfter) {
+	if !deletedLately || (c.origin.Since > 0 && s.Log.Deleted <= c.origin.Since) {
 		return nil
 	}
 	var refusal error = &Ambiguous{Position: s.Position}
@@ -126,7 +116,7 @@ func mayHaveHad(ctx context.Context, s *replica.Snapshot, i int, u wal.Update) (
 // checkAmbiguousLanding doubts a branch that has been rewritten, or has had the source landed. If the last
 // of those was the caller's own landing, this may be Git's second POST of it, and must not be called refused.
 func (c copies) checkAmbiguousLanding(ctx context.Context, r land.Request) error {
-	if !c.lostPosition {
+	if !c.origin.isLost() {
 		return nil
 	}
 	doubtful := []history.Departure{{Ref: r.Branch, From: history.Rewritten}, {Ref: r.Branch, From: r.Source}}
@@ -141,7 +131,7 @@ func (c copies) checkAmbiguousLanding(ctx context.Context, r land.Request) error
 	}
 	var last wal.Event
 	err := c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
-		for last, err = range history.Find(ctx, s.State, s.ReadFile, c.sentAfter, doubtful) {
+		for last, err = range history.Find(ctx, s.State, s.ReadFile, c.origin.Since, doubtful) {
 			if err != nil {
 				return err
 			}

@@ -22,11 +22,9 @@ type Caller struct {
 	door    door
 	// overRate is the refusal that is due unless the request only deletes.
 	overRate error
-	// named is the position that the client gave, if any.
-	named        wal.Position
-	lostPosition bool
-	sentAfter    wal.Position
-	lostLabel    bool
+	origin   Origin
+	// isUnambiguous says that [Caller.CheckAmbiguous] has passed the request.
+	isUnambiguous bool
 }
 
 // Repo returns the name of the repository.
@@ -68,13 +66,6 @@ func (c *Caller) BeginUpload(ctx context.Context) error {
 	return err
 }
 
-// Bind says that the request is for the repository as it was at an earlier position, in what it changes.
-// A false position can only get the request refused.
-func (c *Caller) Bind(since wal.Position) {
-	c.door.bind(since)
-	c.named = since
-}
-
 // Read returns a fresh snapshot of a repository that exists, and that the caller
 // may read at that position. The caller must release it.
 func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
@@ -85,7 +76,7 @@ func (c *Caller) Read(ctx context.Context) (*replica.Snapshot, error) {
 // ReadAsMeant is Read, but finds no repository that was made after the position which the client has named.
 func (c *Caller) ReadAsMeant(ctx context.Context) (*replica.Snapshot, error) {
 	s, err := c.Read(ctx)
-	if err == nil && c.named > 0 && s.Born > c.named {
+	if named := c.origin.named(); err == nil && named > 0 && s.Born > named {
 		s.Release()
 		return nil, ErrNotFound
 	}
@@ -281,8 +272,9 @@ func (c *Caller) ChangeFrom(ctx context.Context, take replica.Source, draft func
 // Deletion drafts that of the repository. It destroys no change that came after the position which its client has named.
 // A busy repository could then never be deleted, so one that may race is refused only once the position is old.
 func (c *Caller) Deletion(s *wal.State, mayRace bool) (wal.Entry, error) {
-	binds := c.named > 0 && (!mayRace || c.named < s.Timeline.Ago(wal.LandingLifetime))
-	if binds && s.Born <= c.named && s.Changed > c.named {
+	named := c.origin.named()
+	binds := named > 0 && (!mayRace || named < s.Timeline.Ago(wal.LandingLifetime))
+	if binds && s.Born <= named && s.Changed > named {
 		return wal.Entry{}, &Denial{Cause: Conflict, Reason: "the repository has changed since the position that the request names; read it before you try again"}
 	}
 	return wal.Entry{Delete: &wal.Delete{Exclusive: binds}}, nil

@@ -200,12 +200,12 @@ func (r sending) isAmongEvents(ctx context.Context, s *replica.Snapshot, after, 
 // unlessMadeAlready is unlessCopied for a request with no label. One that has lost its label with its position may
 // have been posted again by Git itself, so the same change by the same caller counts as its copy.
 func (c copies) unlessMadeAlready(ctx context.Context, r sending, refusal error) error {
-	if !c.lostLabel || !mayBeByCopy(codeOf(refusal)) {
+	if c.origin.Kind != LostWithLabel || !mayBeByCopy(codeOf(refusal)) {
 		return refusal
 	}
 	var copied bool
 	err := c.door.WithSnapshot(ctx, c.door.replica.Recent, nil, func(s *replica.Snapshot) (err error) {
-		copied, err = r.isAmongEvents(ctx, s, c.sentAfter, s.Position)
+		copied, err = r.isAmongEvents(ctx, s, c.origin.Since, s.Position)
 		return err
 	})
 	if copied || err != nil {

@@ -22,7 +22,9 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 	}
 	if r.DryRun {
 		r.Identity.ID = wal.RequestID{} // None of its copies applies.
-		c.lostPosition, c.lostLabel = false, false
+		if c.origin.isLost() {
+			c.origin = Origin{}
+		}
 	}
 	err := cmp.Or(c.BeginUpload(ctx), c.overRate)
 	if err == nil {
@@ -48,8 +50,8 @@ func (c *Caller) CheckLate(ctx context.Context, s *replica.Snapshot, r land.Requ
 }
 
 func (c *Caller) bound(r land.Request) land.Request {
-	if c.named > 0 {
-		r.Identity.Since = new(c.named)
+	if named := c.origin.named(); named > 0 {
+		r.Identity.Since = &named
 	}
 	r.Since = c.door.since
 	if named := r.Identity.Since; named != nil {

@@ -33,7 +33,7 @@ func (s *server) tryFork(ctx context.Context, name wal.Repo, born wal.Position) 
 	parent, fork := access.Own(s.config.Replicas, s.repo, ""), access.Own(s.config.Replicas, name, "")
 	defer parent.Close()
 	defer fork.Close()
-	parent.Bind(born)
+	parent.Begin(access.NamedAt(born))
 	result, err := s.Forks.Fork(ctx, parent, fork, forks.Options{})
 	if err == nil && result.Verdict.Code != wal.Accepted {
 		err = errors.New(result.Verdict.Code.String())

@@ -136,7 +136,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, route route) {
 func (x *exchange) bind() error {
 	since, err := x.position("since")
 	if since > 0 && x.caller != nil {
-		x.caller.Bind(since)
+		x.caller.Begin(access.NamedAt(since))
 	}
 	return err
 }
@@ -154,7 +154,7 @@ func (x *exchange) isUndated(route route) bool {
 func (x *exchange) bindNew(named *access.Caller) error {
 	since, err := x.position("free_since")
 	if x.query.Get("free_since") != "" {
-		named.Bind(since)
+		named.Begin(access.NamedAt(since))
 	}
 	return err
 }

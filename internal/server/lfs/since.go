@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // A link says at which position its batch was answered, so a transfer is refused exactly if its repository has been deleted since.
@@ -27,7 +28,7 @@ func (x *exchange) bindToLink() error {
 	if err != nil {
 		return refuse(http.StatusBadRequest, "%s must be a position", sinceParameter)
 	}
-	x.caller.Bind(wal.Position(since))
+	x.caller.Begin(access.NamedAt(wal.Position(since)))
 	return nil
 }
 

@@ -77,11 +77,14 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 		return c, err
 	}
 	report.keepAlive()
-	identity, badOption := x.identify(c)
+	var badOption error
+	x.origin, badOption = x.originOfPost(c)
+	x.caller.Begin(x.origin)
+	identity := x.caller.Identity(c.updates[0])
 	if err := cmp.Or(err, badOption); err != nil {
 		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Identity: identity}, err)
 	}
-	if x.origin == nil {
+	if !x.origin.IsListed() {
 		if err := x.Gate.CheckUnread(x.ctx); err != nil {
 			return c, err
 		}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/reply"
 )
@@ -29,35 +30,20 @@ import (
 // sinceOption and an origin make that option.
 const sinceOption = "kedge-since="
 
-// An origin is where a push began.
-type origin struct {
-	// position had been reached before the push's refs were listed.
-	position wal.Position
-	// label, unless empty, is random, and tells a copy of the POST from a rival's with the same body.
-	label string
-}
-
 var originPattern = regexp.MustCompile(`^(\d{1,19})(?:-([0-9a-f]{12}))?$`)
 
-// parseOrigin reads POSITION or POSITION-LABEL, or returns nil.
-func parseOrigin(text string) *origin {
+// parseOrigin reads POSITION or POSITION-LABEL, or returns zero.
+func parseOrigin(text string) access.Origin {
 	parts := originPattern.FindStringSubmatch(text)
 	if parts == nil {
-		return nil
+		return access.Origin{}
 	}
 	position, _ := strconv.ParseUint(parts[1], 10, 64) // Nineteen digits fit.
-	return &origin{wal.Position(position), parts[2]}
+	return listedAt(wal.Position(position), parts[2])
 }
 
-// identity returns what the log is to know of a push. The origin may be nil.
-func (o *origin) identity(actor string, first wal.Update) wal.Request {
-	switch {
-	case o == nil:
-		return wal.Request{}
-	case o.label == "":
-		return wal.Request{Since: &o.position}
-	}
-	return wal.LabelledRequest(actor, o.label, o.position, first)
+func listedAt(position wal.Position, label string) access.Origin {
+	return access.Origin{Kind: access.Listed, Since: position, Label: label}
 }
 
 // How a client can be given a position depends on what it is. One that is mistaken for an unknown one is only doubted more.
@@ -97,38 +83,38 @@ func followsPath(r *http.Request) bool {
 
 // listedNoLog reports whether a POST seems to follow a listing at position zero.
 func (x *exchange) listedNoLog() bool {
-	if c := x.connection(); c != nil && x.origin == nil {
+	if c := x.connection(); c != nil && !x.origin.IsListed() {
 		last := c.last.Load()
-		return last != nil && last.position == 0
+		return last != nil && last.origin.Since == 0
 	}
-	return x.origin != nil && x.origin.position == 0
+	return x.origin.IsListed() && x.origin.Since == 0
 }
 
-// identify returns the identity of a POST, and takes any position out of its options.
-func (x *exchange) identify(c *commands) (_ wal.Request, err error) {
-	var sentAfter wal.Position
+// originOfPost returns the origin of a push, and takes any position out of its options.
+func (x *exchange) originOfPost(c *commands) (_ access.Origin, err error) {
+	origin, lost := x.origin, access.Origin{Kind: access.Lost}
 	if listed := x.connection().take(x.lister()); listed != nil {
-		sentAfter = listed.position
+		lost.Since = listed.origin.Since
 		if listed.isOfNextPost {
-			x.origin = &listed.origin
+			origin = listed.origin
 		}
 	}
 	c.options = slices.DeleteFunc(c.options, func(option string) bool {
 		text, found := strings.CutPrefix(option, sinceOption)
-		if given := parseOrigin(text); found && given == nil {
+		if given := parseOrigin(text); found && !given.IsListed() {
 			err = &push.Refusal{Update: push.AllUpdates, Reason: "-o " + sinceOption + " needs a position, as a refusal has printed it"}
-		} else if found && (x.origin == nil || given.position > x.origin.position) {
-			x.origin = given
+		} else if found && (!origin.IsListed() || given.Since > origin.Since) {
+			origin = given
 		}
 		return found
 	})
-	if x.origin == nil && !x.direct {
-		x.caller.LosePosition(sentAfter)
-		if keepsConnection(x.r) || followsRedirect(x.r) {
-			x.caller.LoseLabel()
-		}
+	if origin.IsListed() || x.direct {
+		return origin, err
 	}
-	return x.origin.identity(x.caller.Actor(), c.updates[0]), err
+	if keepsConnection(x.r) || followsRedirect(x.r) {
+		lost.Kind = access.LostWithLabel
+	}
+	return lost, err
 }
 
 // A connection remembers its last listing, for one POST.
@@ -151,8 +137,8 @@ func (x *exchange) lister() lister {
 }
 
 type listing struct {
-	by lister
-	origin
+	by     lister
+	origin access.Origin
 	// isOfNextPost is false if the client may share the connection among its pushes. The next POST was then only sent after this listing.
 	isOfNextPost bool
 }
@@ -181,7 +167,7 @@ func isProxied(r *http.Request) bool {
 }
 
 func (c *connection) remember(by lister, position wal.Position, isOfNextPost bool) {
-	c.last.Store(&listing{by, origin{position, rand.Text()}, isOfNextPost})
+	c.last.Store(&listing{by, listedAt(position, rand.Text()), isOfNextPost})
 }
 
 // take returns nil unless there is a connection, and its last listing was that lister's.

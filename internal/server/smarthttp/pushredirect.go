@@ -55,13 +55,13 @@ func (x sealer) openSeal() {
 	position := wal.Position(binary.BigEndian.Uint64(plain[:]))
 	x.sealFailed = position == access.UnknownPosition
 	if position < access.UnknownPosition {
-		x.origin = &origin{position, string(plain[8:])}
+		x.origin = listedAt(position, string(plain[8:]))
 	}
 }
 
 // beginsPush reports whether the request may be the first of a push by Git, and needs a redirect.
 func (x sealer) beginsPush() bool {
-	return x.listing && x.service == receivePack && x.seal == nil && x.origin == nil && !x.direct &&
+	return x.listing && x.service == receivePack && x.seal == nil && !x.origin.IsListed() && !x.direct &&
 		x.connection() == nil && isStockGit(x.r)
 }
 
@@ -80,7 +80,7 @@ func (x sealer) givePosition(s *wal.State) (redirected bool) {
 	case x.direct:
 	case c != nil && (keepsConnection(x.r) || !followsRedirect(x.r)):
 		c.remember(x.lister(), s.Position, keepsConnection(x.r))
-	case followsRedirect(x.r) && (x.origin == nil || x.wasKept(s)):
+	case followsRedirect(x.r) && (!x.origin.IsListed() || x.wasKept(s)):
 		x.redirectToSeal(s.Position)
 		return true
 	}
@@ -89,8 +89,8 @@ func (x sealer) givePosition(s *wal.State) (redirected bool) {
 
 // wasKept reports whether the URL is not new, but one that someone has kept from Git's warning.
 func (x sealer) wasKept(s *wal.State) bool {
-	at, oldest := x.origin.position, max(s.Log.Deleted, history.Oldest(s), s.Position-min(s.Position, maxListedLag))
-	return at > s.Position || at < oldest || s.LabelIsUsed(x.caller.Actor(), x.origin.label, at)
+	at, oldest := x.origin.Since, max(s.Log.Deleted, history.Oldest(s), s.Position-min(s.Position, maxListedLag))
+	return at > s.Position || at < oldest || s.LabelIsUsed(x.caller.Actor(), x.origin.Label, at)
 }
 
 func (x sealer) redirectToSeal(position wal.Position) {
@@ -99,7 +99,7 @@ func (x sealer) redirectToSeal(position wal.Position) {
 	_, _ = rand.Read(s[8:]) // It cannot fail.
 	x.cipher().Encrypt(s[:], s[:])
 	up := "../"
-	if x.seal != nil || x.origin != nil {
+	if x.seal != nil || x.origin.IsListed() {
 		up = "../../"
 	}
 	// A relative URL holds behind any proxy, and keeps the credentials in Git's own.
@@ -122,7 +122,7 @@ func (x *exchange) redirect(location string) {
 
 // mayRedirectPost reports whether a POST has no position, and its client would post it again to a URL that has one.
 func (x *exchange) mayRedirectPost() bool {
-	return x.origin == nil && x.seal == nil && !x.direct && reply.Reposts(x.r) && !isStockGit(x.r)
+	return !x.origin.IsListed() && x.seal == nil && !x.direct && reply.Reposts(x.r) && !isStockGit(x.r)
 }
 
 // redirectPost refuses a push in such a way that its client repeats it, unless it has given it up.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/repo/access"
 )
 
 // A Route is what a request's URL asks for.
@@ -14,8 +15,8 @@ type Route struct {
 	listing, active     bool
 	// moved, unless empty, is the path to which a submodule's request belongs, and beside is where it came from. See submodule.go.
 	moved, beside string
-	// origin and seal, unless nil, are those in the URL, and direct says that it is to get neither. See pushposition.go.
-	origin *origin
+	// origin and seal, unless zero, are those in the URL, and direct says that it is to get neither. See pushposition.go.
+	origin access.Origin
 	seal   *seal
 	direct bool
 }
@@ -77,7 +78,7 @@ func (r *Route) takeMark(mark string) bool {
 	}
 	r.origin = parseOrigin(mark)
 	r.direct = mark == ""
-	return r.direct || r.seal != nil || r.origin != nil
+	return r.direct || r.seal != nil || r.origin.IsListed()
 }
 
 // Kind names the route in metrics.
