@@ -50,6 +50,10 @@ var listedBugs = []bug{
 		"listing-serves-any-want", regexp.MustCompile(`for what was not listed`),
 		[]edit{{"repo/access/listing.go", "wasListed(Confirmed{s}) && ", ""}},
 	},
+	{
+		"hash-outlasts-a-deletion", regexp.MustCompile(`a cold server names the hash`),
+		[]edit{{"replica/hash.go", " && later.Generation == facts.Generation", ""}},
+	},
 }
 
 func TestSchedulesWithKeptListings(t *testing.T) {
@@ -102,6 +106,7 @@ func (w *world) runKeptListings() {
 		r.tokens[r.d.IntN(len(r.tokens))] = token // The other client has none.
 		r.run()
 	}
+	w.askColdHashes(store, gates[0].Replicas)
 }
 
 func (r *listedRound) change(gate int, e wal.Entry) wal.Position {
