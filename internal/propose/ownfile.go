@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // An Upload is a file on its way to the bucket, for an entry to link.
@@ -36,14 +37,24 @@ func (p *Proposer) Upload(ctx context.Context, u Upload) error {
 	return nil
 }
 
+// UploadAgain follows any error from [Proposer.Submit], for each file that was uploaded for the entry. See [fence.Fence.PutBack].
+func (p *Proposer) UploadAgain(ctx context.Context, cause error, link bucket.Link, content *scratch.Spool) {
+	if errors.Is(cause, replica.ErrUnknown) {
+		// If this fails, the file is reported as lost.
+		_ = scratch.Guard(func() error { return fence.Of(p.set.storage).PutBack(ctx, p.Repo(), cause, link.Key, content, link.Size) })
+	}
+}
+
 // lookForPacks fails, and holds the repository, if the store has dropped a pack that was uploaded for an accepted push. A bucket that
 // is rolled back between the upload and the swap may have the same index, so nothing else would show it.
 //
-// It looks once, and a look that fails proves nothing. Nor does a miss by itself: this server may have been paused while the pack was
-// merged and swept. But a pack that has left the log never returns, so one that a later state names was named at the miss.
+// It looks once, and a look that fails proves nothing, unless a stop is the reason. Nor does a miss by itself: this server may have been
+// paused while the pack was merged and swept. But a pack that has left the log never returns, so one that a later state names was named at the miss.
 func (p *Proposer) lookForPacks(ctx context.Context, packs []bucket.Link) error {
 	for _, pack := range packs {
-		if err := bucket.Look(ctx, p.set.storage, pack.Key, bucket.HedgeIf(true)); !errors.Is(err, bucket.ErrNotFound) {
+		if err := bucket.Look(ctx, p.set.storage, pack.Key, bucket.HedgeIf(true)); fence.MayBeStop(err) {
+			return err
+		} else if !errors.Is(err, bucket.ErrNotFound) {
 			continue
 		}
 		after, err := p.Confirm(ctx)
@@ -54,11 +65,8 @@ func (p *Proposer) lookForPacks(ctx context.Context, packs []bucket.Link) error 
 		after.Release()
 		if isNamed {
 			err = fence.Of(p.set.storage).HoldForLoss(ctx, p.Repo(), index, pack.Key)
-			return errors.Join(err, fmt.Errorf("%w: %w", ErrDropped, &loss.Error{Repo: p.Repo(), Link: pack}))
+			return errors.Join(err, fmt.Errorf("the store has dropped a write that it had confirmed: %w", &loss.Error{Repo: p.Repo(), Link: pack}))
 		}
 	}
 	return nil
 }
-
-// ErrDropped comes with [replica.ErrUnknown] if the entry was accepted, and its pack is not in the bucket.
-var ErrDropped = errors.New("the store has dropped a write that it had confirmed")

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"io"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -37,4 +38,27 @@ func (f *Fence) HoldForLoss(ctx context.Context, repo wal.Repo, naming *wal.Inde
 		f.noteHeld(repo, true)
 		return hold.Err()
 	}
+}
+
+// PutBack stores an uploaded file again if it is missing, and the entry that links it has got no verdict because of a stop or a hold.
+// That entry may have landed after the rollback, and whoever resumes the log should find it whole. No purge can run beside a stop or
+// a hold, and a key that exists is left alone. After any other cause it makes no call.
+func (f *Fence) PutBack(ctx context.Context, repo wal.Repo, cause error, key string, body io.ReaderAt, size int64) error {
+	isHeld := errors.Is(cause, wal.ErrHeld) || f.IsHeld(repo)
+	if f == nil || (!isHeld && !f.Stopped() && !MayBeStop(cause)) {
+		return nil
+	}
+	// Only Store takes calls in a stopped cluster, so this also checks that it is ours.
+	if err := f.Review(ctx); !errors.Is(err, ErrStopped) && (err != nil || !isHeld) {
+		return err
+	}
+	if err := bucket.Look(ctx, f.config.Store, key); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	return f.config.Store.Put(ctx, key, body, size)
+}
+
+// MayBeStop reports whether a call has failed as calls do in a stopped cluster. A server may see that the id has changed before it knows how.
+func MayBeStop(err error) bool {
+	return errors.Is(err, ErrStopped) || errors.Is(err, bucket.ErrOtherStore)
 }

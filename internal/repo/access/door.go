@@ -7,6 +7,8 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/hangup"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -213,6 +215,10 @@ func (d *door) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, e
 }
 
 func (d *door) Lacks(ctx context.Context, key string) bool { return d.replica.Lacks(ctx, key) }
+
+func (d *door) UploadAgain(ctx context.Context, cause error, link bucket.Link, content *scratch.Spool) {
+	d.replica.UploadAgain(ctx, cause, link, content)
+}
 
 // Upload stores nothing for an entry that Submit would refuse.
 func (d *door) Upload(ctx context.Context, u propose.Upload) error {

@@ -20,9 +20,11 @@ import (
 	"errors"
 	"io"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -50,6 +52,7 @@ type Target interface {
 	WithSnapshot(ctx context.Context, take replica.Source, answering func() bool, use func(*replica.Snapshot) error) error
 	Submit(context.Context, propose.Submission) (wal.Verdict, error)
 	Upload(context.Context, propose.Upload) error
+	UploadAgain(ctx context.Context, cause error, link bucket.Link, content *scratch.Spool)
 	Lacks(ctx context.Context, key string) bool
 	Withdraw(keys []string)
 	Repair(error) bool

@@ -79,10 +79,9 @@ func (p *pusher) intend(ctx context.Context, key string) error {
 	return err
 }
 
-// uploadAgain lets an administrator who accepts a rollback have a whole repository. It waits for the hold, beside which no purge can run.
+// uploadAgain lets an administrator who accepts a rollback have a whole repository.
 func (p *pusher) uploadAgain(ctx context.Context, cause error) {
-	if p.stored != nil && errors.Is(cause, propose.ErrDropped) && errors.Is(cause, wal.ErrHeld) {
-		// If this fails, the file is reported as lost.
-		_ = p.replica.Upload(ctx, propose.Upload{Base: p.snapshot.State, Link: p.stored.Link, Content: p.result.Stored()})
+	if p.stored != nil {
+		p.replica.UploadAgain(ctx, cause, p.stored.Link, p.result.Stored())
 	}
 }
