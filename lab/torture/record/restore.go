@@ -47,9 +47,13 @@ func (r *Recorder) RestoreBucket(ctx context.Context, cluster Cluster, d time.Du
 		r.createMain(ctx, repo)
 	}
 	return r.keepRestoring(ctx, cluster, d, func(repos []*ledger) (func() error, error) {
-		restore, err := cluster.BackUpBucket(ctx)
+		moved := []string{repos[0].repo + "-unborn"}
+		for _, l := range repos {
+			moved = append(moved, l.repo)
+		}
+		restore, err := cluster.BackUpBucket(ctx, moved...)
 		// The restore undoes a repository's creation and a collection too.
-		unborn := newLedger(&script{repos[0].actor, ctx, repos[0].repo + "-unborn"})
+		unborn := newLedger(&script{repos[0].actor, ctx, moved[0]})
 		repos[len(repos)-1].collect()
 		return func() error {
 			unborn.listEverywhere()

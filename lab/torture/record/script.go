@@ -24,7 +24,7 @@ type Cluster interface {
 	Strike(ctx context.Context, name string, seed uint64, pause time.Duration) error
 	Strand(ctx context.Context, seed uint64, repos []string, send func(server string)) (land func() error, err error)
 	BackUpIndex(ctx context.Context, repo string) (restore func() error, err error)
-	BackUpBucket(ctx context.Context) (restore func() error, err error)
+	BackUpBucket(ctx context.Context, moved ...string) (restore func() error, err error)
 	DamageLFS(ctx context.Context, repo string) error
 	DamageDerived(ctx context.Context, repo string, seed uint64) error
 	WatchDerivedUses(ctx context.Context) error

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
@@ -52,11 +53,26 @@ func (r *Rig) resumeRepo(ctx context.Context, repo string) error {
 	return err
 }
 
-func (r *Rig) resume(ctx context.Context) error {
+// resume calls mend once no swap from before the stop can land any more, and before any server goes on.
+func (r *Rig) resume(ctx context.Context, mend func() error) error {
 	if err := r.awaitAll(ctx, fence.ErrStopped.Error()); err != nil {
 		return err
 	}
-	if _, err := r.kedge(ctx, "bucket", "resume", r.store.url+"/kedge"); err != nil {
+	signalAll := func(signal syscall.Signal) {
+		for _, s := range r.servers {
+			s.signal(signal)
+		}
+	}
+	signalAll(syscall.SIGSTOP)
+	_, err := r.kedge(ctx, "bucket", "resume", r.store.url+"/kedge")
+	for err != nil && strings.Contains(err.Error(), "it has changed meanwhile") { // The store was still at work on such a swap.
+		_, err = r.kedge(ctx, "bucket", "resume", r.store.url+"/kedge")
+	}
+	if err == nil {
+		err = mend()
+	}
+	signalAll(syscall.SIGCONT)
+	if err != nil {
 		return err
 	}
 	return r.awaitAll(ctx, "ready\n")

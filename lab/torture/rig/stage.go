@@ -149,11 +149,12 @@ func askStore(method, url string, body []byte) ([]byte, error) {
 
 // BackUpBucket returns a function that puts the whole bucket back as it is now.
 // The store is stopped for both. The servers run on. They must stop for the rollback, and are then resumed.
-func (r *Rig) BackUpBucket(ctx context.Context) (restore func() error, err error) {
+// Moved names the repositories that will have changed by then; see [strike.putBackLinked].
+func (r *Rig) BackUpBucket(ctx context.Context, moved ...string) (restore func() error, err error) {
 	if r.config.Bucket != "" {
 		return nil, errors.New("only the stand-in's own folder can be put back whole")
 	}
-	live, saved := r.data("store"), r.data("store.backup")
+	live, saved, undone := r.data("store"), r.data("store.backup"), r.data("store.undone")
 	whileStopped := func(k *strike, change, after func() error) error {
 		k.storage.Lock()
 		defer k.storage.Unlock()
@@ -168,7 +169,9 @@ func (r *Rig) BackUpBucket(ctx context.Context) (restore func() error, err error
 	return func() error {
 		k := r.newStrike(ctx, "restore-bucket", 0, 0)
 		k.backup = backup
-		return whileStopped(k, func() error { return errors.Join(os.RemoveAll(live), os.Rename(saved, live)) }, func() error { return r.resume(k.lasting) })
+		return whileStopped(k,
+			func() error { return errors.Join(os.Rename(live, undone), os.Rename(saved, live)) },
+			func() error { return r.resume(k.lasting, func() error { return k.putBackLinked(undone, moved) }) })
 	}, err
 }
 
