@@ -16,7 +16,8 @@ type FileSet struct {
 	Keys []string `cbor:"1,keyasint,omitempty"`
 	// LFSBefore bounds the stamps of the objects that it has in those folders.
 	LFSBefore Position `cbor:"2,keyasint,omitempty"`
-	// Generation, unless empty, is a [Repo.GenerationPrefix]. The set has every file under it that a fork can begin with, even those that are yet to be written.
+	// Generation, unless empty, is a [Repo.GenerationPrefix], or for all generations the [Repo.DataPrefix].
+	// The set has every file under it that a fork can begin with, even those that are yet to be written.
 	Generation string `cbor:"3,keyasint,omitempty"`
 }
 

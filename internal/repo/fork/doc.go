@@ -4,6 +4,7 @@
 // owner's log has no part in it. The files are kept by a [wal.Pin] in the bucket, which any number of forks may join:
 //
 //	create       write the pin unchecked, confirm that its owner still uses the files, and swap it to live (share.go)
+//	create again write it on all the owner's files, confirm a state, and swap it to live on files of that (blanket.go)
 //	join         write a membership, then read the pin, and swap it to live if it is closing (pins.go)
 //	sweep        confirm the state, then list the pins, and spare the files of each (claims.go)
 //	shrink       swap the pin to closing, list its members, read each, and swap it to what they use (release.go)

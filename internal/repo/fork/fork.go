@@ -102,6 +102,7 @@ func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source
 	f.Service = s
 	f.parent = s.NewJob(parent, attempts, nil)
 	defer f.parent.Close()
+	defer s.dropBlanket(ctx, &f.blanket)
 	f.parent.Take = take
 	child, tries := f.child, 0
 	err = child.WithSnapshot(ctx, child.ReadToWrite, func() bool { return tries == attempts }, func(snap *replica.Snapshot) (err error) {
@@ -139,6 +140,7 @@ type forker struct {
 	deleted wal.Position
 	// checkpointed says that it has waited for a checkpoint of the parent.
 	checkpointed bool
+	blanket      blanket
 }
 
 // A draft is a fork whose files are pinned, and that has yet to be logged.
@@ -249,7 +251,8 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	d.Pins, err = f.secure(ctx, holder, wanted, sourcePins, snap.Repo)
 	if err == nil && len(own.Keys) > 0 {
 		var m wal.Membership
-		if m, err = (pinner{Service: f.Service, owner: f.parent, fork: holder, source: snap}).pin(ctx, own); err == nil {
+		p := pinner{Service: f.Service, owner: f.parent, fork: holder, source: snap, blanket: &f.blanket}
+		if m, err = p.pin(ctx, own); err == nil {
 			d.Pins = append(d.Pins, m)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -87,6 +88,8 @@ type pinner struct {
 	source *replica.Snapshot
 	// heldFor is the repository whose holds show that files are safe.
 	heldFor wal.Repo
+	// blanket, unless nil, outlasts the attempt. It needs a source.
+	blanket *blanket
 }
 
 // pin returns errOvertaken if some file may no longer be safe.
@@ -146,8 +149,11 @@ func (p pinner) findOrCreate(ctx context.Context, want wal.FileSet, open bool) (
 	if open {
 		want.Generation, want.LFSBefore = p.source.Repo.GenerationPrefix(p.source.Generation), math.MaxUint64
 	}
-	digest := sha256.Sum256(fmt.Append(nil, p.shard, lineupOf(p.owner.Repo, p.fork.Repo), want))
-	prefix := fmt.Sprintf("%x-", digest[:8])
+	if p.blanket.covers(want) {
+		made, err := p.narrowBlanket(ctx, want)
+		return made, true, err
+	}
+	prefix := p.prefixFor(want)
 	if !open {
 		twins, err := p.Bucket.List(ctx, p.owner.Repo.PinPrefix()+prefix, "", maxTwins)
 		if err != nil {
@@ -162,6 +168,12 @@ func (p pinner) findOrCreate(ctx context.Context, want wal.FileSet, open bool) (
 	}
 	made, err := p.create(ctx, prefix, want, func(ctx context.Context, snap *replica.Snapshot) error { return p.checkSafe(ctx, snap, want) })
 	return made, true, err
+}
+
+// prefixFor returns what the ids of the pins that this server may share for some files begin with.
+func (p pinner) prefixFor(files wal.FileSet) string {
+	digest := sha256.Sum256(fmt.Append(nil, p.shard, lineupOf(p.owner.Repo, p.fork.Repo), files))
+	return fmt.Sprintf("%x-", digest[:8])
 }
 
 // create makes a live pin, with the fork enrolled, if check accepts a state of the owner that is later than the pin.
@@ -181,6 +193,11 @@ func (p pinner) create(ctx context.Context, prefix string, files wal.FileSet, ch
 	enrolling.Go(func() error { return p.enrol(ctx, m) }) // A live pin with no member would be released.
 	err := p.owner.Confirmed(ctx, check)
 	if err != nil {
+		var spreading sync.WaitGroup
+		defer spreading.Wait()
+		if errors.Is(err, errOvertaken) {
+			spreading.Go(func() { p.spreadBlanket(ctx, files) })
+		}
 		_ = enrolling.Wait()
 		_ = p.Bucket.Delete(ctx, m.Key(), made.name.Key()) // It was never live. If this fails, a collection will do it.
 		return pin{}, err

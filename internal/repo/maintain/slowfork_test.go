@@ -2,11 +2,10 @@ package maintain
 
 import (
 	"context"
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -73,21 +72,43 @@ func TestForkSharesNothingThatARestoreHasRemoved(t *testing.T) {
 }
 
 // The waits are by the world's fake clock. The parent takes pushes all the time, and is collected every few seconds.
-const slowForkLimit = 15 * time.Second
-
+// At a lag of zero, the first collection falls in the instant of the read with which the fork checks its pin.
 func TestForkOnASlowStoreEndsInTime(t *testing.T) {
-	if took := forkBesideCollections(t, time.Millisecond); took > slowForkLimit {
-		t.Errorf("the fork took %v, at a second a write", took)
+	const limit = 15 * time.Second
+	lags := []time.Duration{-time.Millisecond, time.Millisecond}
+	for lag := -time.Second; lag < 2*time.Second; lag += time.Second / 4 {
+		lags = append(lags, lag)
+	}
+	for _, lag := range lags {
+		if took := forkBesideCollections(t, lag); took > limit {
+			t.Errorf("at a lag of %v the fork took %v, at a second a write", lag, took)
+		}
 	}
 }
 
-func TestForkThatEveryCollectionOvertakesEndsInTime(t *testing.T) {
-	took := forkBesideCollections(t, -time.Millisecond)
-	knownbug.ShowsIf(t, "collections-starve-a-slow-fork", took > slowForkLimit, fmt.Sprint("the fork took ", took))
+// A collection comes before every write of a pin. Its files are swept unless the second attempt's pin spares them.
+func TestForkIsOvertakenOnlyOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, primary := w.start(), w.start()
+		main, writes := primary.pushMany(git.ID{}, 0, 2), 0
+		var forked git.ID
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if isPin := strings.HasPrefix(call.Key, testRepo.PinPrefix()); isPin && call.Op == buckettest.Swap {
+				writes++
+				forked, main = main, primary.pushMany(main, 10+writes, 1)
+				primary.gc()
+			}
+			return apply()
+		})
+		if err := s.tryFork(w.Context(), child, primary.state().Born); err != nil || writes != 3 {
+			w.Fatalf("%d writes of pins; want one that is overtaken, and the two of the next attempt: %v", writes, err)
+		}
+		primary.destroy()
+		w.checkFork(child, forked)
+	})
 }
 
 // forkBesideCollections forks on a slow store, while the parent is collected every three writes' time.
-// The first collection comes lag after the read with which the fork checks its pin.
 func forkBesideCollections(t *testing.T, lag time.Duration) (forkTook time.Duration) {
 	const write = time.Second
 	inWorld(t, func(w *world) {
@@ -111,7 +132,7 @@ func forkBesideCollections(t *testing.T, lag time.Duration) (forkTook time.Durat
 		time.Sleep(write + lag)
 		for i := 0; len(took) == 0; i++ {
 			main = primary.pushMany(main, 10+i, 1)
-			if i%3 == 2 && time.Duration(i)*write < 2*slowForkLimit {
+			if i%3 == 2 {
 				primary.gc()
 			}
 			time.Sleep(write)

@@ -54,6 +54,10 @@ type sweepPlan struct {
 
 // mayDelete reports whether the sweep may delete key.
 func (p *sweepPlan) mayDelete(key string) bool {
+	isPinnedUnder := func(prefix string) bool { return p.generations[prefix] && wal.FileSet{Generation: prefix}.Has(key) }
+	if isPinnedUnder(p.Repo.DataPrefix()) {
+		return false
+	}
 	if k, isLFS := p.Repo.ParseLFSKey(key); isLFS {
 		return k.Born < p.born && k.Stamp >= p.lfsBefore[k.LFSPrefix()]
 	}
@@ -62,9 +66,7 @@ func (p *sweepPlan) mayDelete(key string) bool {
 		return date.Position <= p.state.Position && (!ofLog || date.Position <= p.state.Expired || p.state.Dates.Implies(date))
 	}
 	g, ours := p.Repo.GenerationOf(key)
-	prefix := p.Repo.GenerationPrefix(g)
-	isPinned := p.generations[prefix] && wal.FileSet{Generation: prefix}.Has(key)
-	return ours && g < p.open && !p.named[key] && !isPinned && wal.IsDataKey(key)
+	return ours && g < p.open && !p.named[key] && !isPinnedUnder(p.Repo.GenerationPrefix(g)) && wal.IsDataKey(key)
 }
 
 func (p *sweepPlan) spare(claims ...fork.Claim) {
