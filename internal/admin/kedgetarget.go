@@ -261,6 +261,8 @@ func (k *kedgeTarget) create(ctx context.Context) error {
 	request := api.NewRepo{Name: string(k.Repo), Settings: &settings}
 	if h := k.Mirror.cache.hash; h == git.SHA256 { // Otherwise the source may be empty, and not have told.
 		request.ObjectFormat = &h
+	} else if len(k.from.refs) == 0 {
+		request.ObjectFormat = k.from.described.ObjectFormat
 	}
 	return k.record(wal.MirrorActive, func(m *api.Mirror) (err error) {
 		settings.Mirror = m

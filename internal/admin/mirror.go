@@ -360,12 +360,14 @@ func (m *Mirror) decide(ctx context.Context, force bool) (p plan, c consent, err
 	} else if err != nil {
 		return nil, c, err
 	}
-	if err := m.matchFormats(ctx); err != nil {
+	m.sender.chooseSliceRef()
+	if err := m.matchFormats(ctx); isStranger(err) && force && m.mayMakeAnew() {
+		return nil, consent{force: true, stranger: true}, nil // The claim decides again, once the target is gone.
+	} else if err != nil {
 		return nil, c, err
 	}
 	m.nextSurvey = time.Now().Add(max(minSurveyGap, time.Since(began)*surveyShare))
 	m.cache.defaultBranch = m.from.head
-	m.sender.chooseSliceRef()
 	p = m.planAll()
 	if err := m.from.fetchRefs(ctx, p, m.sender.target); err != nil {
 		return nil, c, err

@@ -36,7 +36,7 @@ func (m *importer) checkFormat(ctx context.Context) error {
 	return err
 }
 
-// matchFormats gives the cache the hash of the two sides, once both have been listed. No consent lifts its hold.
+// matchFormats gives the cache the hash of the two sides, once both have been listed.
 func (m *Mirror) matchFormats(ctx context.Context) error {
 	source, sourceTells := hashOfRefs(m.from.refs)
 	if told := m.from.described.ObjectFormat; told != nil {
@@ -49,10 +49,18 @@ func (m *Mirror) matchFormats(ctx context.Context) error {
 	switch {
 	case !sourceTells:
 		return m.cache.useHash(ctx, target)
+	case targetTells && source != target && m.mayMakeAnew():
+		return m.stranger(nil, fmt.Sprintf("the source's object format is %v, and the target's is %v", source, target))
 	case targetTells && source != target:
 		return &hold{reason: otherFormat(source), stranger: true}
 	}
 	return m.cache.useHash(ctx, source)
+}
+
+// mayMakeAnew reports whether --force can delete the target, which alone lets it change its hash.
+func (m *Mirror) mayMakeAnew() bool {
+	k, isKedge := m.to.(*kedgeTarget)
+	return isKedge && k.exists && m.Other != nil
 }
 
 func (d gitDir) initBare(ctx context.Context, h git.Hash) error {

@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestCommandsCarryAHashAndMixNone(t *testing.T) {
@@ -57,4 +58,30 @@ func TestRunningMirrorHoldsASourceThatComesBackWithTheOtherHash(t *testing.T) {
 	if now := work.Listed(w.url("acme/web"))["refs/heads/main"]; err != nil || !strings.Contains(done.Held, "object format") || now != was {
 		t.Errorf("got %+v, %v, and main is %s; want a hold, and %s", done, err, now, was)
 	}
+}
+
+func TestMoveKeepsTheHashOfAnEmptyRepositoryAndOfASuccessor(t *testing.T) {
+	m := newMove(t, testcluster.Config{})
+	for _, h := range git.Hashes {
+		m.old.run("repo", "create", "empty/"+h.String(), "--object-format", h.String())
+	}
+	m.work.Git("push", m.old.url("acme/web"), "main")
+	m.run(m.args("*")...)
+	for _, h := range git.Hashes {
+		if got := m.show("empty/" + h.String()).ObjectFormat; got == nil || *got != h {
+			t.Errorf("an empty repository of %v has arrived with %v", h, got)
+		}
+	}
+
+	other := m.c.Init(t)
+	other.Dir = t.TempDir()
+	other.Git("init", "-q", "-b", "main", "--object-format="+hashtest.Hash.Other().String())
+	other.Commit(map[string]string{"a": "1"})
+	m.old.run("repo", "create", "acme/next", "--object-format", hashtest.Hash.Other().String())
+	other.Git("push", m.old.url("acme/next"), "main")
+	m.old.run("repo", "delete", "acme/web")
+	m.old.run("repo", "fork", "acme/next", "acme/web")
+	m.changesNothing("give --force", m.args("acme/web")...)
+	m.run(m.args("acme/web", "--force")...)
+	checkEqual(t, other, m.url("acme/web"), m.old.url("acme/web"))
 }
