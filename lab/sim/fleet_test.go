@@ -12,7 +12,6 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/age"
-	"kedge.dev/kedge/internal/log/confirm"
 	"kedge.dev/kedge/internal/repo/maintain"
 )
 
@@ -221,8 +220,8 @@ func checkBill(t *testing.T, phase string, got, today, cost bill) {
 }
 
 const (
-	// maxIndexReads is the servers' shares and the root's reads for the others.
-	maxIndexReads = confirm.DefaultDirectReads + 340
+	// maxIndexReads is what the manual promises: the servers' shares, and the root's reads for the others.
+	maxIndexReads = 3340
 	// stampedeReads is how many more there may be when the root fails.
 	stampedeReads = 1000
 	// unshared is so many direct reads that no server asks a peer.
