@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -37,8 +38,8 @@ func TestTokenThatMayNotCreateRepositories(t *testing.T) {
 	w.fails(refusal, "repo", "create", "typo/web")
 	w.fails(refusal, "repo", "fork", "acme/web", "typo/web")
 	w.fails(refusal, "import", "typo/web", export)
-	unlisted := "0074" + hashtest.Hex("0") + " " + work.Git("rev-parse", "main") + " refs/heads/main\x00report-status\n0000" +
-		string(work.Pipe(nil, "pack-objects", "--all", "--stdout"))
+	command := hashtest.None + " " + work.Git("rev-parse", "main") + " refs/heads/main\x00report-status object-format=" + hashtest.Hash.String() + "\n"
+	unlisted := fmt.Sprintf("%04x%s0000%s", 4+len(command), command, work.Pipe(nil, "pack-objects", "--all", "--stdout"))
 	for _, request := range [][4]string{
 		{http.MethodPost, "/typo/web.git/git-receive-pack", unlisted, "application/x-git-receive-pack-request"},
 		{http.MethodPut, lfsPath("typo/web", "large"), "large", "application/octet-stream"},

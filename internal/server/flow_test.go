@@ -61,7 +61,8 @@ func (full) Reserve(string, int64) error { return cost.ErrBusy }
 func TestFetchThatFindsNoMemoryIsToldSoInGitsProtocol(t *testing.T) {
 	row := doorRows["POST /{owner}/{name}.git/git-upload-pack"]
 	row.body = func(s *scene) string {
-		return "0012command=fetch\n0001" + string(pktline.Appendf(nil, "want %s\n", s.tip)) + "0009done\n0000"
+		command := pktline.Appendf([]byte("0012command=fetch\n"), "%s\n", objectFormat)
+		return string(command) + "0001" + string(pktline.Appendf(nil, "want %s\n", s.tip)) + "0009done\n0000"
 	}
 	h := &held{scene: newWorld(t).newScene(row, doorEvent{}), method: http.MethodPost, row: row}
 	h.tested.wrapNext(func(r *http.Request) *http.Request {

@@ -295,7 +295,15 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 		r.Env = append(r.Env, "HOME="+w.home)
 		remote, helper := w.origin+"/acme/web.git", "credential."+w.store(t, w.origin)
 		// The helper has only another user's token.
-		if _, err := r.Try(nil, "-c", helper, "push", strings.Replace(remote, "//", "//former@", 1), "main"); err == nil {
+		former := strings.Replace(remote, "//", "//former@", 1)
+		// After a refusal Git 2.56 asks for anyone's, even where there is no redirect. So nothing is hidden from it.
+		if _, err := r.Try(nil, "-c", helper, "push", former+"/~", "main"); err == nil {
+			if err := w.deletesOnce(t, remote, helper); err != nil {
+				t.Error(err)
+			}
+			return
+		}
+		if _, err := r.Try(nil, "-c", helper, "push", former, "main"); err == nil {
 			t.Error("a push in one user's name was made with another's token")
 		}
 		r.Git("-c", helper, "push", remote+"/~", "main")

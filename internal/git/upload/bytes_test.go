@@ -163,7 +163,8 @@ var (
 // withoutUnsentShallows drops the commits that stock Git names twice, or though they lie behind the boundary.
 // Its own client can die of the latter, so Kedge must name none.
 func (h *host) withoutUnsentShallows(request []byte, answer []string) []string {
-	const shallow, unshallow = "0034shallow ", "0036unshallow "
+	start := func(word string) string { return fmt.Sprintf("%04x%s", 4+len(word)+len(unknownID), word) }
+	shallow, unshallow := start("shallow "), start("unshallow ")
 	answer = slices.CompactFunc(answer, func(a, b string) bool { return a == b && strings.HasPrefix(a, shallow) })
 	if !bytes.Contains(request, []byte("deepen-since")) && !bytes.Contains(request, []byte("deepen-not")) {
 		return answer

@@ -84,7 +84,7 @@ func TestSmallPushCannotMakeItsFoldOrItsMergeLong(t *testing.T) {
 		if made := allocated(s.fold); made > copies*fileBytes/6 {
 			w.Errorf("the fold of %d KiB made %d MiB", pushed>>10, made>>20)
 		}
-		const graphBytes = 2 * pack.GraphUnitBytes
+		graphBytes := int64(1+hashtest.Hash.Size()/16) * pack.GraphUnitBytes // It has ids.
 		if p := s.state().Packs[1]; p.Verbatim || p.Link.Size > pushed+graphBytes {
 			w.Errorf("%d bytes became %+v; want no more, and the search kept though its result is costly to rebuild", pushed, p)
 		}

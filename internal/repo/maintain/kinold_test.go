@@ -144,6 +144,7 @@ func forgetPasts(format uint64, before, now *self) {
 }
 
 func (g *saga) beginOnOld(format, n uint64) {
+	hashtest.NeedSHA1(g.T)
 	archive := must(zip.OpenReader(oldArchive(format)))
 	defer archive.Close()
 	var p oldProgram

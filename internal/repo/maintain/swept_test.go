@@ -321,7 +321,7 @@ func accept(client *gittest.Repo, scratch string, answer []byte, want git.ID) er
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		switch word, id, _ := strings.Cut(strings.TrimSpace(string(line[:min(len(line), 60)])), " "); {
+		switch word, id, _ := strings.Cut(strings.TrimSpace(string(line[:min(len(line), 80)])), " "); {
 		case err != nil || word == "ERR" || (inPack && len(line) > 0 && line[0] == byte(pktline.BandError)):
 			return fmt.Errorf("the answer ends with %q: %w", line, cmp.Or(err, io.ErrUnexpectedEOF))
 		case inPack && len(line) > 0 && line[0] == byte(pktline.BandData):
