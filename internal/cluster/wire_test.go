@@ -40,7 +40,7 @@ func TestMalformedCallEndsOnlyItsConnection(t *testing.T) {
 					t.Fatal(err)
 				}
 				defer w.close()
-				go io.Copy(io.Discard, w.secure) //nolint:errcheck // A pipe holds nothing, so it must be read.
+				go io.Copy(io.Discard, w.secure) // A pipe holds nothing, so it must be read.
 				if w.sendRaw(c.data); c.cut {
 					w.close()
 				}

@@ -41,7 +41,9 @@ func (p *Proposer) Upload(ctx context.Context, u Upload) error {
 func (p *Proposer) UploadAgain(ctx context.Context, cause error, link bucket.Link, content *scratch.Spool) {
 	if errors.Is(cause, replica.ErrUnknown) {
 		// If this fails, the file is reported as lost.
-		_ = scratch.Guard(func() error { return fence.Of(p.set.storage).PutBack(ctx, p.Repo(), cause, link.Key, content, link.Size) })
+		_ = scratch.Guard(func() error {
+			return fence.Of(p.set.storage).PutBack(ctx, p.Repo(), cause, link.Key, content, link.Size)
+		})
 	}
 }
 
