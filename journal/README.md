@@ -405,7 +405,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
-1. [Collections in quick succession can starve a fork](bugs/open/collections-starve-a-slow-fork.md)
+1. [Collections in quick succession starved a fork](bugs/open/collections-starve-a-slow-fork.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
@@ -416,7 +416,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [Git drops folders from a sparse index if it may not fetch their trees](bugs/open/git-drops-folders-that-it-may-not-fetch.md)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
-1. [Where the two hashes meet, a few things take a second step](bugs/open/hashes-meet-roughly.md)
+1. [Dulwich cannot push a new ref to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
@@ -427,7 +427,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/open/replica-waits-for-a-stuck-owner.md)
-1. [A rollback between an upload and its swap can leave a lost pack in the log](bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md)
+1. [A rollback between an upload and its swap left a lost pack in the log](bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md)
@@ -1029,6 +1029,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [After one table of LFS objects was lost, the rescue exported nothing](bugs/fixed/lost-lfs-table-stops-every-export.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
+1. [A mirror could not follow a change of hash, and forgot an empty repository's](bugs/fixed/mirror-and-the-other-hash.md)
 1. [A mirror copied nothing to or from many hosts that have no LFS server](bugs/fixed/mirror-fails-on-a-host-without-lfs.md)
 1. [A mirror printed a lag of 1 s for a change that had waited 23 s](bugs/fixed/mirror-lag-forgets-a-refused-ref.md)
 1. [Protections do not bind a mirror's own refs](bugs/fixed/mirror-passes-protections.md)
