@@ -41,7 +41,8 @@ func TestMalformedCallEndsOnlyItsConnection(t *testing.T) {
 				}
 				defer w.close()
 				go io.Copy(io.Discard, w.secure) // A pipe holds nothing, so it must be read.
-				if w.sendRaw(c.data); c.cut {
+				w.sendRaw(c.data)
+				if c.cut {
 					w.close()
 				}
 				time.Sleep(time.Millisecond)
