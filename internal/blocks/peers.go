@@ -68,7 +68,11 @@ func (s *Store) askPeer(ctx context.Context, c call, l lane, via Route, dst []by
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	giveUp := func() { cancel(errTooSlow) }
-	defer time.AfterFunc(s.config.Watchdog.Stretch(patience), giveUp).Stop()
+	allow := s.config.Watchdog.Stretch
+	if l == forLog {
+		allow = s.config.Watchdog.Extend // Every push waits for it, and an owner that has lost the store still answers pings.
+	}
+	defer time.AfterFunc(allow(patience), giveUp).Stop()
 	defer s.config.Watchdog.Watch(peer, giveUp)()
 
 	err := s.call(ctx, peer, c, dst)

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
@@ -116,7 +115,9 @@ func TestLogDoesNotWaitLongForAStuckOwnerThoughAllPeersAreSlow(t *testing.T) {
 		s.readsWithin(t, time.Minute, f)
 		took = time.Since(begun)
 	})
-	knownbug.ShowsIf(t, "replica-waits-for-a-stuck-owner", took >= 12*time.Second, "a record was awaited for "+took.String())
+	if took > 3*time.Second {
+		t.Errorf("a record was awaited for %v", took)
+	}
 }
 
 func FuzzCall(f *testing.F) {

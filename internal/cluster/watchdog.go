@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,10 @@ const (
 	remoteDoublings = 2
 )
 
+// A server is overloaded for calmTime after it has turned a push away. It then has one doubling at least,
+// or as many as would have made the slowest ping of the last pingMemory prompt.
+const pingMemory = 2 * time.Second
+
 // A Pinger is what a Watchdog needs of a [Cluster].
 type Pinger interface {
 	Ping(ctx context.Context, member Member) error
@@ -52,14 +57,15 @@ type Watchdog struct {
 	pings     singleflight.Group
 	// pinged has the time of each ping that is being waited for, by name.
 	pinged sync.Map
-	// overloaded is the time of the last [Watchdog.NoteOverload], or nil.
-	overloaded atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// doublings is as of lastSlow, when slowPeer caused the last one.
 	doublings int
 	lastSlow  time.Time
 	slowPeer  Member
+	// slowest is about the longest that a ping has taken in an overload, as of slowestAt.
+	slowest                    time.Duration
+	slowestAt, overloadedUntil time.Time
 }
 
 // NewWatchdog returns a Watchdog that works until ctx ends.
@@ -83,13 +89,27 @@ func (w *Watchdog) Heard(member Member) { w.lastHeard.Store(member.Name, time.No
 
 // NoteOverload says that this server is turning pushes away. Its peers then probably are too, so it
 // gives none up merely for being slow. At other times the next peer would do better than one that keeps stalling.
-func (w *Watchdog) NoteOverload() { w.overloaded.Store(new(time.Now())) }
+func (w *Watchdog) NoteOverload() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.overloadedUntil = time.Now().Add(calmTime)
+}
 
-// Strained reports whether pings have lately been slow again and again, which no one pause explains. A remote server's always are.
+func (w *Watchdog) isOverloadedLocked() bool { return time.Now().Before(w.overloadedUntil) }
+
+func (w *Watchdog) slowestLocked() time.Duration {
+	if time.Since(w.slowestAt) > pingMemory {
+		return 0
+	}
+	return w.slowest
+}
+
+// Strained reports whether this server is overloaded, or pings have lately been slow again and again, which no one pause explains.
+// A remote server's always are.
 func (w *Watchdog) Strained() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.doublingsLocked() > 1
+	return w.doublingsLocked() > 1 || w.isOverloadedLocked()
 }
 
 // Watch calls silent, once, if the peer turns out to be paused or gone. It sends
@@ -142,23 +162,37 @@ func (w *Watchdog) Stretch(d time.Duration) time.Duration {
 	return d << w.doublingsLocked()
 }
 
+// Extend is Stretch for a wait that late pings only delay. While this server is overloaded, they slow it throughout.
+func (w *Watchdog) Extend(d time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.isOverloadedLocked() {
+		return d << w.doublingsLocked()
+	}
+	return d + latePingTime<<w.doublingsLocked() - latePingTime
+}
+
 func (w *Watchdog) doublingsLocked() int {
-	return max(w.leastDoublings, w.doublings-int(time.Since(w.lastSlow)/calmTime))
+	doublings := max(w.leastDoublings, w.doublings-int(time.Since(w.lastSlow)/calmTime))
+	if w.isOverloadedLocked() {
+		return max(doublings, 1, min(bits.Len64(uint64(w.slowestLocked()/latePingTime)), maxDoublings))
+	}
+	return doublings
 }
 
 // noteAnswer doubles only once for a pause of this server, or for one slow peer, which is better given up unless all are overloaded.
 func (w *Watchdog) noteAnswer(member Member, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := w.doublingsLocked()
-	last := w.overloaded.Load()
-	overloaded := last != nil && time.Since(*last) < 2*calmTime
-	late := latePingTime << now
-	if overloaded {
-		late = min(late, 2*latePingTime) // A starved server's delays are uneven, so the patience must stay well ahead of them.
+	took, now := time.Since(sent), w.doublingsLocked()
+	if w.isOverloadedLocked() {
+		if took >= w.slowestLocked()/2 {
+			w.slowest, w.slowestAt = took, time.Now()
+		}
+		return
 	}
-	newEvidence := now == 0 || (sent.After(w.lastSlow) && (overloaded || member != w.slowPeer))
-	if newEvidence && time.Since(sent) > late {
+	newEvidence := now == 0 || (sent.After(w.lastSlow) && member != w.slowPeer)
+	if newEvidence && took > latePingTime<<now {
 		w.doublings = min(now+1, maxDoublings)
 		w.lastSlow = time.Now()
 		w.slowPeer = member

@@ -9,11 +9,13 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"kedge.dev/kedge/internal/base/credit"
 	"kedge.dev/kedge/internal/base/tasks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
@@ -105,6 +107,14 @@ func (s *Set) Close() {
 
 // Leading reports whether this server is the repository's primary.
 func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
+
+// Credit is the least of the committer's, the replica's and the folds'.
+func (s *Set) Credit(repo wal.Repo) credit.Credit {
+	return min(s.commits.Credit(repo), s.Set.Credit(repo))
+}
+
+// LastSwapTime is [commit.Service.LastSwapTime].
+func (s *Set) LastSwapTime() time.Duration { return s.commits.LastSwapTime() }
 
 // AllAreSlow is [commit.Service.AllAreSlow].
 func (s *Set) AllAreSlow() bool { return s.commits.AllAreSlow() }

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/credit"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -29,6 +31,8 @@ const (
 	// its size and packWeightBytes, since every step and checkpoint goes through their list.
 	unfoldedShare   = 16
 	packWeightBytes = 8 << 10
+	// Their credit halves foldSteps times before they weigh twice that.
+	foldSteps = 8
 )
 
 var errLagging = fmt.Errorf("this server is far behind the repository's log: %w", cost.ErrBusy)
@@ -40,7 +44,9 @@ type backlog struct {
 	// stepping says that the step to the first has begun.
 	stepping bool
 	// These need no lock, so that no refusal waits for a step.
-	behind, hopeless atomic.Bool
+	hopeless atomic.Bool
+	// shortfall has the bits of what the credit lacks.
+	shortfall atomic.Uint64
 }
 
 type stop struct {
@@ -101,12 +107,20 @@ func (b *backlog) judge(p progress, memoryBytes int64) {
 	if p.current != nil {
 		weight = p.current.packs.unfoldedBytes + packWeightBytes*p.current.packs.unfolded
 	}
-	b.behind.Store(b.lag(p) >= behindLag || weight >= max(2*overdueBytes, memoryBytes/unfoldedShare))
+	allowed := max(2*overdueBytes, memoryBytes/unfoldedShare)
+	least := min(credit.Of(b.lag(p), behindLag, stepTime/2), credit.Of(weight, allowed, allowed/foldSteps))
+	b.shortfall.Store(math.Float64bits(float64(credit.Full - least)))
 	b.hopeless.Store(b.lag(p) >= hopelessLag)
 }
 
-// IsBehind reports whether a repository is taking pushes faster than this server applies them, or its primary folds them.
-func (s *Set) IsBehind(repo wal.Repo) bool {
-	r := s.peek(repo)
-	return r != nil && r.log.backlog.behind.Load()
+func (b *backlog) credit() credit.Credit {
+	return credit.Full - credit.Credit(math.Float64frombits(b.shortfall.Load()))
+}
+
+// Credit falls if a repository is taking pushes faster than this server applies them, or its primary folds them.
+func (s *Set) Credit(repo wal.Repo) credit.Credit {
+	if r := s.peek(repo); r != nil {
+		return r.log.backlog.credit()
+	}
+	return credit.Full
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/credit"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -37,8 +38,8 @@ func TestLaggingReplicaHoldsBackPushesAndThenRefusesThem(t *testing.T) {
 				writer.tick()
 				must(reader.ConfirmHead(t.Context()))
 				synctest.Wait()
-				isBehind, err := reader.set.IsBehind(testRepo), reader.CheckRoom(&wal.Entry{Push: new(wal.Push)})
-				if isBehind != behind || errors.Is(err, cost.ErrBusy) != refuses {
+				isBehind, err := reader.set.Credit(testRepo) < credit.Full/4, reader.CheckRoom(&wal.Entry{Push: new(wal.Push)})
+				if isBehind != behind || (reader.set.Credit(testRepo) == credit.Full) == behind || errors.Is(err, cost.ErrBusy) != refuses {
 					t.Errorf("%d entries: behind: %t, and a push gets %v; want %t, and a refusal: %t", entries, isBehind, err, behind, refuses)
 				}
 			}

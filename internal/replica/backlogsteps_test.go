@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/credit"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -20,8 +21,8 @@ func TestFoldsAreBehindByPacksAndByBytes(t *testing.T) {
 	} {
 		var b backlog
 		b.judge(progress{current: &readState{packs: packList{unfolded: c.packs, unfoldedBytes: c.packs * c.packBytes}}}, c.memoryBytes)
-		if b.behind.Load() != c.want || b.hopeless.Load() {
-			t.Errorf("%+v: behind: %t, hopeless: %t", c, b.behind.Load(), b.hopeless.Load())
+		if behind := b.credit() < credit.Full; behind != c.want || b.hopeless.Load() {
+			t.Errorf("%+v: behind: %t, hopeless: %t", c, behind, b.hopeless.Load())
 		}
 	}
 }

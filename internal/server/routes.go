@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/credit"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -105,7 +106,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	web.BaseContext = reply.Site{Public: s.PublicURL, Own: own}.Context
 	s.flow = flow.New(flow.Config{
 		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
-		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, IsBehind: s.isBehind, OnOverload: s.noteOverload, Metrics: s.metrics,
+		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Credit: s.credit, OnOverload: s.noteOverload, Metrics: s.metrics,
 	})
 	s.conns = s.flow.Guard(web, s.identify)
 	if counted := web.ConnContext; s.OwnConnections {
@@ -162,9 +163,12 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 	return account, stage
 }
 
-// isBehind is [flow.Config.IsBehind].
-func (s *server) isBehind(r *http.Request) bool {
-	return s.assembled.Load() && s.replicas.IsBehind(pushedRepo(r.URL.Path))
+// credit is [flow.Config.Credit].
+func (s *server) credit(path string) credit.Credit {
+	if !s.assembled.Load() {
+		return credit.Full
+	}
+	return s.replicas.Credit(pushedRepo(path))
 }
 
 func (s *server) noteOverload() {

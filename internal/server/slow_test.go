@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,7 +52,6 @@ func (l socketListener) Accept() (net.Conn, error) {
 
 func TestRefusedPushMakesTheWatchdogPatient(t *testing.T) {
 	const pushTime = 20 * time.Second
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3)) // The window grows with the processors.
 	atSite(t, func(s *site) {
 		var (
 			watchdog *cluster.Watchdog
@@ -65,6 +63,7 @@ func TestRefusedPushMakesTheWatchdogPatient(t *testing.T) {
 			_, watchdog = inner.replicas.Peers()
 			inner.metrics = prometheus.NewRegistry()
 			inner.assembled.Store(true)
+			inner.MemoryBytes = 32 << 20 // Pushes that only wait cost no credit, so it is memory that runs out.
 			web, _ := inner.serve(socketListener{n}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(pushTime) }))
 			return web
 		})
@@ -180,10 +179,14 @@ func TestRacingCommitsAllLandOnASlowStore(t *testing.T) {
 			}
 			// The servers' waits are random, so all might land in one race.
 			var starved int64
-			for race := 0; race < 30 && starved == 0; race++ {
+			for race := 0; race < map[bool]int{true: 3, false: 30}[havePeers] && starved == 0; race++ {
 				starved = raceCommits(t, havePeers, 2*time.Second)
 			}
-			knownbug.ShowsIf(t, "slow-store-refuses-racing-commits", starved > 0, fmt.Sprint(starved, " commits starved"))
+			if !havePeers {
+				knownbug.ShowsIf(t, "slow-store-refuses-racing-commits", starved > 0, fmt.Sprint(starved, " commits starved"))
+			} else if starved > 0 {
+				t.Errorf("%d commits starved", starved)
+			}
 		})
 	}
 }

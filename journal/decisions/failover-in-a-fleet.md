@@ -66,5 +66,5 @@ The first row is partly luck. The 431 and 413 were large pushes that met the pau
   For 2 MB, the upload to the bucket takes 55 ms. The verdict takes 112 in place of about 55, since the pack is settled by one swap and linked by the next. The fetch reads it in about 24, and a client that takes 35 MB a second needs 60.
   We reckoned that a timed read, an earlier dating and a smaller first block would each save about 10 ms, and built none. In 40 s in which 0.9% were large, the p99 was 262.
   Small loops stayed under 235 in every second but that of the first fold after setting up.
-- **[Slow stores](../bugs/open/slow-store-makes-rivals.md).** We tried two changes under a fake clock, and kept neither. With two committers whose reads take 8 s and a receiver whose reads take 1 s, each took the pushes that missed 11 s from 311 in 1,000 to none.
+- **[Slow stores](../bugs/fixed/slow-store-makes-rivals.md).** We tried two changes under a fake clock, and kept neither. With two committers whose reads take 8 s and a receiver whose reads take 1 s, each took the pushes that missed 11 s from 311 in 1,000 to none.
   But if a committer with reads of 3 s asks for no more time, 18 miss it when everyone's reads are that slow, where none did. And if the extra time is given once in a push, we reckon that one which meets a stuck committer on a slow store takes over 12 s in place of 8.

@@ -2,7 +2,7 @@
 
 Topic: storage and the cluster.
 
-2027-01-09. Fixed timeouts made rivals [under overload](../bugs/open/overload-slows-the-committer.md) and [on a slow store](../bugs/open/slow-store-makes-rivals.md).
+2027-01-09. Fixed timeouts made rivals [under overload](../bugs/open/overload-slows-the-committer.md) and [on a slow store](../bugs/fixed/slow-store-makes-rivals.md).
 Each earlier change of a timeout mended one case and harmed another, since a sender could not tell a slow store from a committer with a slow link.
 
 ## The rules

@@ -2,7 +2,7 @@
 
 Topic: refs and objects.
 
-2027-01-08. This stands. For pushes it replaces the pace of [the entrance](../measurements/flow-under-load.md#overload), which fetches keep.
+2027-01-08. [Credits](credits.md) have replaced this. For pushes it replaced the pace of [the entrance](../measurements/flow-under-load.md#overload), which fetches keep.
 
 ## The problem
 

@@ -94,7 +94,7 @@ and they read 23 GB of blocks in place of 120. The rushes have their small cache
 
 ## Not done
 
-[Rivals on a slow store](../bugs/open/slow-store-makes-rivals.md) and [a server with no peers on one](../bugs/open/no-peers-on-a-slow-store.md) have different causes.
+[Rivals on a slow store](../bugs/fixed/slow-store-makes-rivals.md) and [a server with no peers on one](../bugs/open/no-peers-on-a-slow-store.md) have different causes.
 In the first, a slow committer cannot be told from a stuck one. In the second, adoption takes more writes than fit in 12 s. Both stay open.
 
 Git's listings and packs now need an `access.Confirmed`, which only a confirming read gives. The API and the console still take plain snapshots.

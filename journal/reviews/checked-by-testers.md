@@ -18,7 +18,7 @@ Each bug's entry says who found it. **The last testers were still finding bugs,*
 | The seal in a push's URL | b09f18e | 4 | One run held. About 950 cases of clients and proxies. |
 | Later fixes to forks and webhooks | a70038e | 4 | Four runs held. One find lost data, and [that fix was undone](../bugs/fixed/parents-loss-stops-forks.md). |
 | Later fixes to the seal | d6ab5af | 3 | Two runs held. Beside dcdfa21, behind one balancer, 18 of 80 pushes failed, [as the guide warns](../../docs/operations.md#upgrades). |
-| The last small fixes | d6ab5af | 4 | Up to 21 of 180 pushes ended as unknown with [three slow servers](../bugs/open/slow-store-makes-rivals.md). |
+| The last small fixes | d6ab5af | 4 | Up to 21 of 180 pushes ended as unknown with [three slow servers](../bugs/fixed/slow-store-makes-rivals.md). |
 | That undoing | ba36569 | 2 | Two runs held. One find lost data, on dcdfa21 too. |
 | The fix for that | 878a1b6 | 2 | No load was run. One find [lost data, by that fix](../bugs/fixed/namesakes-hold-hides-a-copy.md). |
 | The fix for that in turn | d0dd6be | 2 | [Five runs](fault-checks-of-format-4.md#results) held. Both finds lost data. The new one was ended by an undoing, and [the older](../bugs/fixed/copy-vouches-for-swept.md) is open. |

@@ -6,10 +6,10 @@
 
 ## What was done
 
-- **An unknown outcome ends after 12 s again.** The third session had made that 45 s, and reworded the promise. This reopens [two](../bugs/open/no-peers-on-a-slow-store.md) [bugs](../bugs/open/slow-store-makes-rivals.md) on slow stores.
+- **An unknown outcome ends after 12 s again.** The third session had made that 45 s, and reworded the promise. This reopens [two](../bugs/open/no-peers-on-a-slow-store.md) [bugs](../bugs/fixed/slow-store-makes-rivals.md) on slow stores.
 - **Losses that are fixed:** `gc` deleted live LFS objects after an undeleted repository had lost a pin, or its backup lacked one. [A sweep undid a repair](../bugs/fixed/sweep-undoes-a-repair.md). A mirror deleted refs after [a change of cookie](../bugs/fixed/mirror-misses-another-cookie.md), [with a token in `.netrc`](../bugs/fixed/netrc-token-ends-the-look-for-hidden-refs.md), or [after its source's recovery](../bugs/fixed/mirror-follows-a-recovered-source.md). Narrower cases of the sweep, the cookie and the recovery stay open.
 - **Hangs and wrong answers that are fixed:** [one unanswered swap](../bugs/fixed/unanswered-swap-hangs.md) stopped the backup, forks or limits. [A repeated squash](../bugs/fixed/repeat-doubles-a-plain-file.md) doubled lines. [A refused LFS upload](../bugs/fixed/refused-lfs-upload-counts-as-sent.md) counted as sent. Repairing a copy ended its backups. A revocation did not count servers that were out of reach.
-- **`bystander` is not fixed.** [One cause](../bugs/open/replica-waits-for-a-stuck-owner.md) was found, and its fix made overloads worse.
+- **`bystander` is not fixed.** [One cause](../bugs/fixed/replica-waits-for-a-stuck-owner.md) was found, and its fix made overloads worse.
 
 Independent checks made 32 finds: 16 on 9bc05f7a, 15 on the new fixes, and one in the final check. Nine of the 15 were caused or reopened by those fixes. None lost an acknowledged push from the log.
 On 9bc05f7a, 100 of the 226 promises held in records and 52 in spot checks, 5 were broken, and 69 were not checked again.
@@ -111,17 +111,17 @@ They are worst first. "Impossible" is each entry's own argument. "No time" means
 | broken promise | [full-clone-without-a-graph](../bugs/open/full-clone-without-a-graph.md) | no time (translating layers on a small cache was tried and failed) |
 | broken promise | [gc-outgrows-its-loan](../bugs/open/gc-outgrows-its-loan.md) | no time |
 | broken promise | [overload-slows-the-committer](../bugs/open/overload-slows-the-committer.md) | tried and failed (the stall's fix is unproved without separate machines) |
-| broken promise | [replica-waits-for-a-stuck-owner](../bugs/open/replica-waits-for-a-stuck-owner.md) | tried and failed |
+| broken promise | [replica-waits-for-a-stuck-owner](../bugs/fixed/replica-waits-for-a-stuck-owner.md) | tried and failed |
 | broken promise | [large-fleet-without-peers](../bugs/open/large-fleet-without-peers.md) | no time (blocks are paced; nothing was built for records) |
 | broken promise | [no-peers-on-a-slow-store](../bugs/open/no-peers-on-a-slow-store.md) | tried and failed |
-| broken promise | [slow-store-makes-rivals](../bugs/open/slow-store-makes-rivals.md) | tried and failed |
+| broken promise | [slow-store-makes-rivals](../bugs/fixed/slow-store-makes-rivals.md) | tried and failed |
 | broken promise | [slow-store-refuses-racing-commits](../bugs/open/slow-store-refuses-racing-commits.md) | no time (a longer stay with the stacker was tried and failed) |
 | broken promise | [client-without-a-position-is-doubted](../bugs/open/client-without-a-position-is-doubted.md) | impossible |
 | broken promise | [landing-outlives-its-lifetime](../bugs/fixed/landing-outlives-its-lifetime.md) | impossible (no time for the 60 s after two pauses) |
 | broken promise | [slow-sweep](../bugs/open/slow-sweep.md) | no time (small repositories are fixed; nothing was built for larger ones) |
 | broken promise | [slow-gc](../bugs/open/slow-gc.md) | no time (only a second server that duplicates the work could bound it) |
-| broken promise | [brief-write-outage-refuses-pushes](../bugs/open/brief-write-outage-refuses-pushes.md) | no time |
-| broken promise | [overload-slows-the-failover](../bugs/open/overload-slows-the-failover.md) | no time (less patience was tried and failed) |
+| broken promise | [brief-write-outage-refuses-pushes](../bugs/fixed/brief-write-outage-refuses-pushes.md) | no time |
+| broken promise | [overload-slows-the-failover](../bugs/fixed/overload-slows-the-failover.md) | no time (less patience was tried and failed) |
 | broken promise | [backlog-after-an-outage](../bugs/open/backlog-after-an-outage.md) | tried and failed (some backlog is always too large) |
 | broken promise | [repeated-purge-suspects-more](../bugs/open/repeated-purge-suspects-more.md) | no time (needs a new format) |
 | broken promise | [gc-returns-with-garbage](../bugs/open/gc-returns-with-garbage.md) | impossible |

@@ -16,7 +16,7 @@ None of the eleven older losses was closed. Only the mirror's hidden refs were w
 ## What it cost
 
 - **A verdict can now take 45 s while the log moves.** The design promised an end after 12 s, and its text was changed. No outcome can both be known under overload and be given up that soon. [It has since been undone.](../bugs/fixed/verdict-outlasts-its-promise.md)
-- A paused committer [is left after 4 s in an overload](../bugs/open/overload-slows-the-failover.md), and a quiet push makes 7.0 reads in place of 4.4.
+- A paused committer [is left after 4 s in an overload](../bugs/fixed/overload-slows-the-failover.md), and a quiet push makes 7.0 reads in place of 4.4.
 - On a store that refuses 80%, 60 small LFS downloads took 124 s in place of 22.
 - A union file can get [a new false conflict](../bugs/fixed/union-misjudges-a-repeat.md). A mirror that uses askpass can need one `--force` after the upgrade.
 - `mirror --push` [lags by 18 to 26 s](../measurements/mirror-lag.md), where 392d35b took 0.24. That came earlier in the round, and is measured only now.

@@ -88,7 +88,7 @@ var bugs = []bug{
 		"unknown-swap-is-lost", regexp.MustCompile(`client was told`),
 		[]edit{
 			{"log/commit/swap.go", "\tm.contest.noAnswer(", "m.fail(bucket.ErrConflict)\nm.contest.noAnswer("},
-			{"log/commit/forward.go", "if err == nil || ctx.Err() != nil ||", "if err == nil || errors.Is(err, bucket.ErrConflict) || ctx.Err() != nil ||"},
+			{"log/commit/forward.go", "s.ctx.Err() != nil || !clock.Sleep", "s.ctx.Err() != nil || errors.Is(d.err, bucket.ErrConflict) || !clock.Sleep"},
 			{"propose/verdict.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"propose/verdict.go", "p.set.tasks.Go(func() {\n\t\tdefer answered()\n\t\t_ = guard.Run(func() error { p.send(sending, proposal, known); return nil }) // Only the log can tell what became of it.\n\t})", `
 				_ = guard.Run

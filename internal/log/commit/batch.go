@@ -264,7 +264,11 @@ func (b *batcher) link(a *attempt) (refused []*request) {
 		b.finish(result{err: errSkipsTooFar}, w.requests...)
 	}
 	a.batches = extract(&b.written, func(w *batch) bool {
-		return (!w.stored() || index.TailRoom() >= reservedTailBytes) && index.Append(w.record)
+		if !w.stored() {
+			return index.Append(w.record)
+		}
+		// Its sender may have sent the link to another committer too.
+		return index.Has(w.record) || (index.TailRoom() >= reservedTailBytes && index.Append(w.record))
 	})
 	return refused
 }

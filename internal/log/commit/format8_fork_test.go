@@ -30,7 +30,7 @@ func TestForkOfFormat8IsLoggedOnlyWithItsParentsRecord(t *testing.T) {
 					a.warmUp()
 					fork := proposalOf(wal.Entry{Format: wal.Format8, Fork: &wal.Fork{Ancestors: make([]wal.Ancestor, 1)}, Needs: []string{key}})
 					if way == "forwarded" {
-						_, _ = b.forward(w.Context(), commitCall, route{testRepo, a.self}, parcel{proposals: []wal.Proposal{fork}}, Head{})
+						_, _ = b.forward(w.Context(), commitCall, route{testRepo, a.self}, parcel{proposals: []wal.Proposal{fork}}, Head{}, func(error) {})
 					} else {
 						stop := a.keepCarrying()
 						marker := markerKey(testRepo, w.head().Index.Position) + wal.NewNonce().String() + "-" + wal.NewNonce().String()

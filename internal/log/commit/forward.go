@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -31,61 +31,145 @@ const (
 	maxUnreached = 8
 	// retryPause follows a round in which everyone failed.
 	retryPause = 200 * time.Millisecond
+	// A parcel that is waiting is also sent to whichever server has become the first, which is looked at in each rankGap.
+	rankGap = 500 * time.Millisecond
 )
 
-// Submit has a proposal committed, by whichever server can. It returns a head
-// that includes the proposal, and the server that has its record at hand. Known
-// is the latest head that the caller has seen, if any.
-//
-// Submit keeps trying until ctx ends. The proposal may be committed in a way
-// that Submit never hears of, even after it has failed, so the caller should
-// watch the log and cancel ctx when it sees its verdict.
-func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, known Head) (Head, cluster.Member, error) {
-	if head := s.submitToGatherer(ctx, repo, p); head.Known() {
-		return head, s.nextCommitter(repo, nil), nil
-	}
-	return s.submitToCommitter(ctx, repo, p, known)
+// A route is the way of one repository's parcels to one peer.
+type route struct {
+	repo wal.Repo
+	to   cluster.Member
 }
 
-func (s *Service) submitToCommitter(ctx context.Context, repo wal.Repo, p wal.Proposal, known Head) (Head, cluster.Member, error) {
-	self := s.config.Peers.Self()
-	var tried []cluster.Member
-	stopWatching := func() {}
-	defer func() { stopWatching() }()
-	for first := true; ; first = false {
-		to := s.nextCommitter(repo, tried)
-		if first && beginsLog(p, known) {
-			to = self
+// A delivery is a head that includes a parcel, and the server that has answered with it.
+type delivery struct {
+	head Head
+	by   cluster.Member
+	err  error
+}
+
+// deliver takes a parcel to whichever server can commit it, until ctx ends.
+func (s *Service) deliver(ctx context.Context, repo wal.Repo, p parcel, known Head) delivery {
+	to := s.nextCommitter(repo, nil)
+	if beginsLog(p.proposals[0], known) {
+		to = s.config.Peers.Self()
+	}
+	for {
+		d := s.deliverFrom(ctx, route{repo, to}, p, known)
+		if d.err == nil || ctx.Err() != nil || s.ctx.Err() != nil || !clock.Sleep(ctx, jitter(retryPause)) {
+			return d
 		}
-		head, err := s.deliverOrGather(ctx, route{repo, to}, p, known)
-		if err == nil || ctx.Err() != nil || s.ctx.Err() != nil {
-			return head, to, err
-		}
-		s.metrics.failovers.Inc()
-		s.logFailover.Do(func() { s.config.Log.Info("committer failed", "repo", repo, "committer", to.Name, "error", err) })
-		tried = append(tried, to)
-		if first {
-			stopWatching = s.watchSuccessors(repo, to)
-		}
-		if to == self {
-			tried = nil
-			if !clock.Sleep(ctx, jitter(retryPause)) {
-				return Head{}, to, err
-			}
+		to = s.nextCommitter(repo, nil)
+	}
+}
+
+// deliverFrom tries the servers in turn, and fails once this one has. It withdraws no call: a committer that
+// was only late still has the parcel, and commits it long before a rival that loses the race could have it adopted.
+func (s *Service) deliverFrom(ctx context.Context, first route, p parcel, known Head) delivery {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		repo, self    = first.repo, s.config.Peers.Self()
+		tried, failed []cluster.Member
+		reports       = make(chan delivery)
+		awaited       = first.to
+		// wasSilent says that the first may never have got the parcel.
+		wasSilent, resent bool
+	)
+	report := func(d delivery) {
+		select {
+		case reports <- d:
+		case <-ctx.Done():
 		}
 	}
+	try := func(to cluster.Member) {
+		if !slices.Contains(tried, to) {
+			tried = append(tried, to)
+			go s.attempt(ctx, route{repo, to}, p, known, report)
+		}
+	}
+	try(awaited)
+	ranks := time.NewTicker(rankGap)
+	defer ranks.Stop()
+	for {
+		var d delivery
+		select {
+		case <-ctx.Done():
+			return delivery{err: ctx.Err()}
+		case <-ranks.C:
+			// One that was passed over may be back, and beating its stand-in.
+			if best := s.nextCommitter(repo, nil); best == first.to && wasSilent && !resent {
+				resent = true
+				go s.attempt(ctx, first, p, known, report)
+			} else if !beginsLog(p.proposals[0], known) {
+				try(best)
+			}
+			continue
+		case d = <-reports:
+		}
+		if d.err == nil || ctx.Err() != nil || s.ctx.Err() != nil {
+			return d
+		}
+		if slices.Contains(failed, d.by) {
+			continue
+		}
+		failed = append(failed, d.by)
+		if d.by != awaited && d.by != self {
+			continue
+		}
+		s.metrics.failovers.Inc()
+		s.logFailover.Do(func() { s.config.Log.Info("committer failed", "repo", repo, "committer", d.by.Name, "error", d.err) })
+		if d.by == self {
+			return d
+		}
+		if d.by == first.to {
+			wasSilent = errors.Is(d.err, errSilent)
+			context.AfterFunc(ctx, s.watchSuccessors(repo, d.by, report))
+		}
+		awaited = s.nextCommitter(repo, failed)
+		try(awaited)
+	}
+}
+
+// attempt reports how a call has ended, and before that any sign that it will not.
+// A committer declines the link of a record that it cannot use, and is then sent the proposals, which it can announce or put in a later generation.
+func (s *Service) attempt(ctx context.Context, r route, p parcel, known Head, report func(delivery)) {
+	doubt := func(cause error) { report(delivery{by: r.to, err: cause}) }
+	var head Head
+	err := guard.Run(func() (err error) {
+		head, err = s.call(ctx, r, p, known, doubt)
+		if p.stored != nil && head.Known() {
+			s.metrics.stored.Inc()
+		} else if p.stored != nil && err == nil {
+			head, err = s.call(ctx, r, parcel{proposals: p.proposals}, known, doubt)
+		}
+		return err
+	})
+	report(delivery{head, r.to, err})
+}
+
+// call returns a head that includes the parcel, or none if its link was declined.
+func (s *Service) call(ctx context.Context, r route, p parcel, known Head, doubt func(error)) (Head, error) {
+	if r.to != s.config.Peers.Self() {
+		return s.forward(ctx, commitCall, r, p, known, doubt)
+	}
+	head, err := s.commit(ctx, r.repo, known, p.requests(local)...)
+	if err == nil {
+		s.noteAnswer(r, head)
+	}
+	return head, err
 }
 
 // watchSuccessors watches the peers that would be tried after one that has failed. If it is this
 // server that is cut off, it then learns that of them all at once, and not of each in turn.
-func (s *Service) watchSuccessors(repo wal.Repo, failed cluster.Member) (stop func()) {
+func (s *Service) watchSuccessors(repo wal.Repo, failed cluster.Member, report func(delivery)) (stop func()) {
 	var stops []func()
 	for _, m := range s.config.Peers.Rank(string(repo)) {
 		if m == s.config.Peers.Self() || len(stops) == maxForwards {
 			break
 		}
 		if m != failed {
-			stops = append(stops, s.config.Watchdog.Watch(m, func() {}))
+			stops = append(stops, s.config.Watchdog.Watch(m, func() { report(delivery{by: m, err: errSilent}) }))
 		}
 	}
 	return func() {
@@ -133,7 +217,7 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 		late := s.config.Watchdog.Late(m) && s.watchesClosely()
 		_, shunned := s.shunned.Load(route{repo, m})
 		switch {
-		case failed == maxForwards || len(tried) == maxUnreached:
+		case failed == maxForwards || len(tried) >= maxUnreached:
 			return s.config.Peers.Self()
 		case slices.Contains(tried, m):
 			failed++
@@ -147,35 +231,32 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 // watchesClosely reports whether a ping that is a little late means that a peer has stopped.
 func (s *Service) watchesClosely() bool { return s.answers.steady() && !s.config.Watchdog.Strained() }
 
-// forward is deliver for a peer.
-func (s *Service) forward(ctx context.Context, call string, r route, p parcel, known Head) (Head, error) {
+// forward is call for a peer. It calls doubt if that is silent or has stalled, and goes on waiting.
+func (s *Service) forward(ctx context.Context, call string, r route, p parcel, known Head, doubt func(error)) (Head, error) {
 	body, to := commitCallOf(r.repo, s.hint(r, known), p), r.to
-	ctx, leave := context.WithCancelCause(ctx)
-	defer leave(nil)
-	defer s.watchProgress(ctx, forwardTimeout+time.Duration(len(body))*time.Second/slowBytesPerSecond, r, leave)()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.watchProgress(ctx, forwardTimeout+time.Duration(len(body))*time.Second/slowBytesPerSecond, r, doubt)()
 	watch := s.config.Watchdog.Watch
 	if s.watchesClosely() {
 		watch = s.config.Watchdog.WatchClosely
 	}
-	defer watch(to, func() { leave(errSilent) })()
+	defer watch(to, func() { doubt(errSilent) })()
 
 	reply, err := s.config.Peers.Call(ctx, to, call, body)
 	if err != nil {
-		return Head{}, cmp.Or(context.Cause(ctx), err)
+		return Head{}, err
 	}
-	s.noteAnswer(r)
 	s.config.Watchdog.Heard(to)
 	s.answers.add()
 	took, n := binary.Uvarint(reply)
 	if n <= 0 {
 		return Head{}, errors.New("malformed answer to a commit call")
 	}
-	if took > 0 {
-		s.mu.Lock()
-		s.peersSwaps.average(time.Duration(took))
-		s.mu.Unlock()
-	}
-	return ParseHead(reply[n:])
+	head, err := ParseHead(reply[n:])
+	head.took = time.Duration(took)
+	s.noteAnswer(r, head)
+	return head, err
 }
 
 // SwapTime returns how long a peer's swap usually takes.
@@ -183,6 +264,13 @@ func (s *Service) SwapTime() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.peersSwaps.time
+}
+
+// LastSwapTime returns how long the last swap for this server took, whoever made it.
+func (s *Service) LastSwapTime() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lastSwap
 }
 
 // hint returns the head to send along with proposals. Its header saves a new committer a read.
@@ -247,7 +335,7 @@ func answerOf(head Head) []byte { return head.AppendTo(binary.AppendUvarint(nil,
 func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {
 	var stored []byte
 	if p.stored != nil {
-		stored = p.stored.Encode()
+		stored, p.proposals = p.stored.Encode(), nil
 	}
 	parts := [][]byte{wal.AppendField(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), stored)}
 	for _, proposal := range p.proposals {

@@ -20,7 +20,7 @@ type Head struct {
 	Modified time.Time
 
 	encoded []byte
-	// took is how long its swap did, if this server made that.
+	// took is how long its swap did, if this server made that or asked for it.
 	took time.Duration
 }
 

@@ -42,8 +42,8 @@ type progress struct {
 	stalled, callTime time.Duration
 }
 
-// watchProgress calls leave once a committer has stalled, but not before least has passed, nor after stop.
-func (s *Service) watchProgress(ctx context.Context, least time.Duration, r route, leave context.CancelCauseFunc) (stop func() bool) {
+// watchProgress calls doubt once a committer has stalled, but not before least has passed, nor after stop.
+func (s *Service) watchProgress(ctx context.Context, least time.Duration, r route, doubt func(error)) (stop func() bool) {
 	sent := time.Now()
 	return time.AfterFunc(least-minStall, func() {
 		s.storeTime() // So the trial has had minStall when it is first needed.
@@ -58,7 +58,7 @@ func (s *Service) watchProgress(ctx context.Context, least time.Duration, r rout
 				if p.callTime >= max(s.config.Watchdog.Stretch(2*slowWrite), stallTrials*own) {
 					s.shun(r)
 				}
-				leave(fmt.Errorf("no progress for %v, where the store takes %v from here", p.stalled.Round(time.Millisecond), own.Round(time.Millisecond)))
+				doubt(fmt.Errorf("no progress for %v, where the store takes %v from here", p.stalled.Round(time.Millisecond), own.Round(time.Millisecond)))
 				return
 			}
 			wait = max(allowed-p.stalled, retryPause)

@@ -2,11 +2,9 @@ package commit
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -54,7 +52,10 @@ func TestCommitterThatGetsOnIsWaitedForButNotForEver(t *testing.T) {
 				return a.serveCommit(ctx, from, body)
 			})
 			defer a.keepBusy()()
-			if _, err := b.deliver(w.Context(), route{testRepo, a.self}, parcel{proposals: []wal.Proposal{newProposal()}}, Head{}); (err != nil) != wantLeft {
+			ctx, leave := context.WithCancelCause(w.Context())
+			defer leave(nil)
+			_, err := b.call(ctx, route{testRepo, a.self}, parcel{proposals: []wal.Proposal{newProposal()}}, Head{}, leave)
+			if (ctx.Err() != nil) != wantLeft || (err != nil) != wantLeft {
 				w.Errorf("a call that waits for %v: got %v", wait, err)
 			}
 		})
@@ -122,29 +123,29 @@ func (s *server) lateUnderOverload(committer *server) (left int) {
 func TestOnsetOfAnOverloadMakesNoRival(t *testing.T) {
 	var left int
 	inWorld(t, 2, func(w *world) { left = w.servers[1].lateUnderOverload(w.servers[0]) })
-	if left > 3 {
-		t.Fatalf("%d pushes left the committer, and the known bug explains only the first three", left)
+	if left > 0 {
+		t.Errorf("%d pushes left a committer that was winning its swaps", left)
 	}
-	knownbug.ShowsIf(t, "overload-slows-the-committer", left > 0, fmt.Sprintf("%d of the pushes left a committer that was winning its swaps", left))
 }
 
-func TestCommitterThatIsPausedAfterAnOverloadIsLeftInASecond(t *testing.T) {
-	failoverAfter := func(calm time.Duration) (took time.Duration) {
-		inWorld(t, 2, func(w *world) {
-			a, b := w.servers[0], w.servers[1]
-			b.lateUnderOverload(a)
-			b.pingTime.Store(0)
-			time.Sleep(calm)
-			a.silent.Store(true)
-			begun := time.Now()
-			b.submit(newProposal())
-			took = time.Since(begun)
-		})
-		return took
+func TestCommitterThatIsPausedInOrAfterAnOverloadIsLeftInASecond(t *testing.T) {
+	for _, stillRefusing := range []bool{false, true} {
+		for _, prompt := range []time.Duration{2 * time.Second, 30 * time.Second} {
+			inWorld(t, 2, func(w *world) {
+				a, b := w.servers[0], w.servers[1]
+				b.lateUnderOverload(a)
+				b.pingTime.Store(0)
+				time.Sleep(prompt)
+				if stillRefusing {
+					b.config.Watchdog.NoteOverload()
+				}
+				a.silent.Store(true)
+				begun := time.Now()
+				b.submit(newProposal())
+				if took := time.Since(begun); took >= time.Second {
+					t.Errorf("%v after the last late ping, and still refusing pushes: %t, a push took %v", prompt, stillRefusing, took)
+				}
+			})
+		}
 	}
-	soon, later := failoverAfter(2*time.Second), failoverAfter(30*time.Second)
-	if soon >= 5*time.Second || later >= time.Second {
-		t.Fatalf("a push took %v just after the overload, and %v 30 s after it; the known bug explains neither 5 s nor one", soon, later)
-	}
-	knownbug.ShowsIf(t, "overload-slows-the-failover", soon >= time.Second, fmt.Sprint("the push took ", soon))
 }

@@ -2,8 +2,8 @@
 // [Service.Submit].
 //
 // Object storage allows about thirty compare-and-swaps a second on one key, so the pushes
-// of all servers have to share them. Each server forwards its proposals to the
-// repository's first-ranked server (forward.go, gather.go). There a state machine (machine.go), which
+// of all servers have to share them. Each server seals its proposals in parcels (outbox.go), and
+// takes those to the repository's first-ranked server (forward.go). There a state machine (machine.go), which
 // committer.go drives, puts them in batches (batch.go), and writes each record and its swap at once (swap.go).
 // A new committer first makes sure that the last one's record was written
 // (carried.go). Rivals decide by their wins and losses who goes on (contest.go). A
@@ -93,7 +93,8 @@ type Service struct {
 	committers map[wal.Repo]*committer
 	// peersSwaps is how long the swaps take that peers make for this server.
 	peersSwaps estimate
-	outboxes   map[route]*outbox
+	lastSwap   time.Duration
+	outboxes   map[wal.Repo]*outbox
 }
 
 // New returns a Service that answers its peers' calls.
@@ -101,7 +102,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(), logFailover: rate.Sometimes{Interval: time.Second},
 		guesses:    rate.NewLimiter(maxGuesses, maxGuesses),
-		committers: map[wal.Repo]*committer{}, outboxes: map[route]*outbox{}, peersSwaps: estimate{firstWriteTime},
+		committers: map[wal.Repo]*committer{}, outboxes: map[wal.Repo]*outbox{}, peersSwaps: estimate{firstWriteTime},
 	}
 	s.storage = bucket.Monitored(config.Bucket)
 	s.config.Bucket = s.storage

@@ -117,11 +117,11 @@ func TestBriefPauseOnASlowStoreCostsNoVerdict(t *testing.T) {
 	if !loggedInTime(0) {
 		t.Fatal("the push is not in the log after 12 s, even with no pause")
 	}
-	late := false
-	for race := 0; race < 10 && !late; race++ { // The rival is lucky in about one race of 150.
-		late = !loggedInTime(time.Second / 2)
+	for range 10 {
+		if !loggedInTime(time.Second / 2) {
+			t.Fatal("the push is not in the log after 12 s")
+		}
 	}
-	knownbug.ShowsIf(t, "slow-store-makes-rivals", late, "the push is not in the log after 12 s")
 }
 
 func commitWithoutPeers(t *testing.T, write time.Duration) (err error) {

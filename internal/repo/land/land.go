@@ -462,13 +462,18 @@ func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o 
 	return k, k.add(o)
 }
 
-// Contended reports whether a branch has just been changed by landings, so that a push would probably lose a race.
-func Contended(s *wal.State, name string, now time.Time) bool {
-	const maxEvents = 1024
+// Contended reports whether landings have just changed a branch, or have failed to. A push would then lose a race, or make them lose another.
+func (l *Lander) Contended(s *wal.State, name string) bool {
+	// An event has the time of its proposal, and the next stack's is known two commits later.
+	const maxEvents, stackWrites = 1024, 6
+	if lost := s.Pushes.LostStack; lost.Branch == name && s.Awaits(lost) {
+		return true
+	}
+	lately := max(time.Second, stackWrites*l.Replicas.LastSwapTime())
 	events := s.Events()
 	for _, e := range slices.Backward(events[max(0, len(events)-maxEvents):]) {
 		if len(e.Updates) == 1 && e.Updates[0].Name == name {
-			return len(e.Landed) > 0 && now.Sub(time.UnixMilli(e.UnixMillis)) < time.Second
+			return len(e.Landed) > 0 && l.Now().Sub(time.UnixMilli(e.UnixMillis)) < lately
 		}
 	}
 	return false

@@ -31,6 +31,8 @@ const (
 	callTimeout = patience + 2*time.Second
 	// If all are slow, the next would only be its rival. It then has up to maxCallTime while the log moves, which leaves the next a turn.
 	maxCallTime = answerTimeout - patience
+	// A turn takes turnWrites. If the rest is too short for that, the stacker keeps it.
+	turnWrites = 4
 	// maxForwards is how many peers are tried before a server stacks by itself.
 	maxForwards = 3
 	// pollGap is how often a receiver reads the index, once it has no stacker to wait for.
@@ -186,8 +188,13 @@ func (l *Lander) nextStacker(repo wal.Repo, tried []cluster.Member) cluster.Memb
 
 // call returns once a stacker has seen the landing's answer in the log, or has failed.
 func (l *Lander) call(ctx context.Context, to cluster.Member, body []byte, lastMoved func() time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, maxCallTime)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer time.AfterFunc(maxCallTime, func() {
+		if turnWrites*l.Replicas.LastSwapTime() < answerTimeout-maxCallTime {
+			cancel()
+		}
+	}).Stop()
 	defer time.AfterFunc(patience, func() {
 		defer cancel()
 		l.Replicas.AllAreSlow() // So that it knows by the time that it is asked again.

@@ -122,7 +122,7 @@ func createCommit(x *exchange) (err error) {
 		}
 		landing.Identity = identity
 		old := *landing.Old
-		contended := c.anyOld && (lostRace || land.Contended(r.Now.State, request.Branch, x.Now()))
+		contended := c.anyOld && (lostRace || x.Gate.Lander.Contended(r.Now.State, request.Branch))
 		landingsOnly := r.Now.Settings.Permit(wal.Update{Name: request.Branch, Old: old, New: old}, x.caller.Actor()) == wal.ProtectedFromPush
 		if !old.IsZero() && land.IsBranch(request.Branch) && (contended || landingsOnly) {
 			landing.Old = request.Old

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/credit"
 )
 
 // The one rule for slow clients. A client may keep the server waiting for StallTime, and earns back
@@ -132,7 +133,7 @@ func (c *Conn) byAddress(branch string) []string { return []string{branch, c.add
 
 // renew ends the connection's ticket, and gives it another, which is cut off if there is no room for it.
 func (c *Conn) renew(ctx context.Context, path []string, idle bool) *Ticket {
-	t := &Ticket{c: c.c, conn: c, idle: idle, arrived: now(), waiting: waitState{since: now()}, width: 1}
+	t := &Ticket{c: c.c, conn: c, idle: idle, credit: credit.Full, arrived: now(), waiting: waitState{since: now()}, width: 1}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	c.c.mu.Lock()
 	defer c.c.mu.Unlock()

@@ -40,7 +40,7 @@ type entrance struct {
 	next, gap time.Duration
 	// catchingUp says that the queue is what an outage left.
 	catchingUp bool
-	// paced is off for pushes, which have the window.
+	// paced is off for pushes, which begin on credit.
 	paced bool
 }
 
@@ -86,6 +86,9 @@ func (t *Ticket) enter(stage Stage) error {
 	e.waiting--
 	if errors.Is(err, cost.ErrBusy) && now()-t.arrived >= catchUpWait {
 		e.catchingUp = false
+	}
+	if errors.Is(err, cost.ErrBusy) && stage == StartsPush && !catchingUp {
+		t.c.ledger.noteRefusal()
 	}
 	t.entrance = nil
 	return err

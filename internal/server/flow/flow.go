@@ -4,7 +4,7 @@
 //
 //	processors, calls to the bucket, revocations   are taken in turns     queue.go
 //	new operations                                 wait, or are refused   entrance.go
-//	pushes in progress                             fit a window           window.go
+//	small pushes                                   begin on credit        credit.go
 //	memory, temporary files, sockets               are reserved           pool.go
 //	the link                                       is kept from filling   link.go
 //	the real heap                                  is watched             heap.go
@@ -22,13 +22,14 @@ package flow
 import (
 	"context"
 	"iter"
-	"net/http"
 	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kedge.dev/kedge/internal/base/credit"
 )
 
 const (
@@ -60,8 +61,8 @@ type Config struct {
 	Wait func(context.Context) (_ context.Context, done func())
 	// SinceOutage, unless nil, returns the time since the bucket last kept all requests waiting.
 	SinceOutage func() time.Duration
-	// IsBehind, unless nil, reports whether a push's repository has too long a backlog from earlier ones.
-	IsBehind func(*http.Request) bool
+	// Credit, unless nil, returns that of the repository which a push's path names.
+	Credit func(path string) credit.Credit
 	// OnOverload, unless nil, is called for each push that is turned away.
 	OnOverload func()
 	Metrics    prometheus.Registerer
@@ -71,6 +72,8 @@ type Config struct {
 type Controller struct {
 	config Config
 	cuts   *prometheus.CounterVec
+	// refusedPushes is one of the cuts.
+	refusedPushes prometheus.Counter
 
 	mu   sync.Mutex
 	root *account
@@ -78,7 +81,7 @@ type Controller struct {
 	urgent, leisurely *account
 	queues            [queueCount]*queue
 	pools             [poolCount]*pool
-	window            window
+	ledger            ledger
 	heap              heapWatch
 	link              link
 	ticking           bool
@@ -90,7 +93,7 @@ type Controller struct {
 // New returns a Controller for this machine's processors.
 func New(config Config) *Controller {
 	c := &Controller{config: config, root: newAccount(nil, ""), heap: heapWatch{read: readHeap}}
-	c.window = window{since: now(), overloadedUntil: now(), lastPrompt: now(), countRunnable: countRunnable}
+	c.ledger = ledger{lastCalm: now(), lastBusy: now(), overloadedUntil: now()}
 	c.urgent = newAccount(c.root, "upkeep")
 	c.leisurely = newAccount(c.root, anonymous)
 	c.queues = [queueCount]*queue{
@@ -143,6 +146,7 @@ func (c *Controller) register(metrics promauto.Factory) {
 	for _, short := range []string{"time", "memory", "disk", "sockets", "heap"} {
 		c.cuts.WithLabelValues(short)
 	}
+	c.refusedPushes = c.cuts.WithLabelValues("time")
 	c.queues[processors].overdue = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "kedge_overdue_turns_total", Help: "Turns at a processor that a request did not give back in time.",
 	})
@@ -160,10 +164,10 @@ func (c *Controller) wakeLocked() { c.tickWithinLocked(tickGap) }
 
 // watchLocked starts them for work that keeps nobody waiting.
 func (c *Controller) watchLocked() {
-	if c.root.pushing.requests < leastOpenPerPlace*c.queues[processors].places {
+	if c.root.pushing.requests < c.standingCredit() {
 		c.tickWithinLocked(calmTickGap)
 	} else {
-		c.wakeLocked() // The window may refuse a push, and goes by what the last tick saw.
+		c.wakeLocked() // A push may be refused, by what the last ticks saw.
 	}
 }
 
@@ -186,7 +190,11 @@ func (c *Controller) tick() {
 	defer c.mu.Unlock()
 	c.ticking = false
 	c.watchHeapLocked()
-	c.window.runnable = c.window.countRunnable()
+	if c.root.pushing.requests >= c.standingCredit() {
+		go c.timeTick(c.tickDue)
+	} else {
+		c.ledger.lateness = 0
+	}
 	for kind, p := range c.pools {
 		c.grantWaitersLocked(poolKind(kind))
 		if len(p.waiters) > 0 {

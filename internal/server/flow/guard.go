@@ -124,22 +124,27 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			_ = conn.Close()
 		}
 	}()
-	t.logIsBehind = stage == StartsPush && t.c.config.IsBehind != nil && t.c.config.IsBehind(r)
+	if stage.isOfPush() && t.c.config.Credit != nil {
+		t.credit = t.c.config.Credit(r.URL.Path)
+	}
+	// Otherwise package http would read the rest of a body by itself, unmeasured, when the answer begins.
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/1 always can.
 	if err := t.begin(stage, headerBytes); err != nil {
-		t.turnedAway()
 		if stage.isOfPush() && t.c.config.OnOverload != nil {
 			t.c.config.OnOverload()
 		}
 		w.Header().Set("Retry-After", "1")
 		// If it can be, the connection is kept. A new handshake would cost more than the request that was refused.
-		if r.ContentLength != 0 || t.ctx.Err() != nil {
+		isShort := stage.isOfPush() && r.ContentLength <= maxDrainBytes && r.Header.Get("Expect") == ""
+		if (r.ContentLength != 0 && !isShort) || t.ctx.Err() != nil {
 			closeAfterAnswer(w, conn)
 		}
 		SayUnavailable(w, r, cost.ErrBusy.Error())
+		if r.ContentLength != 0 && !conn.stopped.Load() {
+			newBody(t, r).drain(r)
+		}
 		return
 	}
-	// Otherwise package http would read the rest of a body by itself, unmeasured, when the answer begins.
-	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/1 always can.
 	r = r.WithContext(cost.With(t.ctx, t))
 	measured := newBody(t, r)
 	r.Body = measured
@@ -197,7 +202,7 @@ func (t *Ticket) begin(stage Stage, headerBytes int64) error {
 	if err := t.admitHeaders(headerBytes); err != nil {
 		return err
 	}
-	if err := t.admitPush(stage); err != nil {
+	if err := t.admitPush(stage, t.credit); err != nil {
 		return err
 	}
 	t.c.mu.Lock()

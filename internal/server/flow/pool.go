@@ -123,7 +123,7 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		if catchingUp && other.waiting.onClient == 0 && other.waited() <= catchUpPatience {
 			return false
 		}
-		if other.inWindow && other.waiting.onClient == 0 && (kind == sockets || other.waiting.onMemory == 0) {
+		if other.isPush && other.waiting.onClient == 0 && (kind == sockets || other.waiting.onMemory == 0) {
 			return false // Its outcome might be unknown. The window bounds such pushes.
 		}
 		// Everyone's connection begins as a newcomer, so one always gets a socket.

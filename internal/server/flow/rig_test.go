@@ -28,8 +28,8 @@ type rig struct {
 	ctx     context.Context
 	running sync.WaitGroup
 
-	liveBytes, diskBytes, shrinks, runnable atomic.Int64
-	collections                             atomic.Uint64
+	liveBytes, diskBytes, shrinks atomic.Int64
+	collections                   atomic.Uint64
 }
 
 func onRig(t *testing.T, story func(*rig)) {
@@ -46,7 +46,6 @@ func onRig(t *testing.T, story func(*rig)) {
 		r.queues[processors].kept = 0
 		r.pools[sockets].capacity = 1 << 20
 		r.heap.read = func() (int64, uint64) { return r.liveBytes.Load(), r.collections.Load() }
-		r.window.countRunnable = func() int { return int(r.runnable.Load()) }
 		defer r.expectEmpty()
 		defer r.running.Wait()
 		defer stop()
@@ -61,8 +60,8 @@ func (r *rig) expectEmpty() {
 	if a := r.root; len(a.seats)+len(a.children) > 0 || a.held != [poolCount]int64{} || r.ticking {
 		r.Errorf("left behind: %d tickets, %d accounts, %v held; ticking: %v", len(a.seats), len(a.children), a.held, r.ticking)
 	}
-	if r.root.pushing != (pushing{}) || r.window.queued != 0 || r.window.arrivals != 0 {
-		r.Errorf("left behind in the window: %+v, %+v", r.root.pushing, r.window)
+	if r.root.pushing != (pushing{}) || r.ledger.queued != 0 {
+		r.Errorf("left behind in the ledger: %+v, %+v", r.root.pushing, r.ledger)
 	}
 	for kind, q := range r.queues {
 		if s := r.root.shares[kind]; len(q.running) > 0 || q.taken != 0 || s.running != 0 || s.waiting != 0 || len(s.children) > 0 {

@@ -34,7 +34,7 @@ func onSite(t *testing.T, story func(*site)) {
 			if name := r.URL.Query().Get("as"); name != "" {
 				account = []string{name}
 			}
-			return account, map[string]Stage{"/push": StartsPush, "/knock": Knocks, "/health": Urgent, "/peer": Urgent}[r.URL.Path]
+			return account, map[string]Stage{"/push": StartsPush, "/push/behind": StartsPush, "/knock": Knocks, "/health": Urgent, "/peer": Urgent}[r.URL.Path]
 		})
 		go web.Serve(LimitHeaders(r.Listener(s)))
 		defer s.Close()

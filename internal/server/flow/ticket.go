@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/credit"
 )
 
 const (
@@ -28,8 +29,8 @@ type Ticket struct {
 	// idle says that there is no request: the connection is new, or between two.
 	idle    bool
 	arrived time.Duration
-	// logIsBehind is what [Config.IsBehind] said of the request.
-	logIsBehind bool
+	// credit is that of the repository, if the request is of a push.
+	credit credit.Credit
 	// large, unless zero, is the pool that it uses in place of largeMemory.
 	large  poolKind
 	ctx    context.Context
@@ -47,7 +48,7 @@ type Ticket struct {
 	account   *account
 	seat      *seat
 	cut, peer bool
-	inWindow  bool
+	isPush    bool
 	turn      *turn
 	longStep  *turn
 	width     int
@@ -122,6 +123,11 @@ func (t *Ticket) workUnless(ctx context.Context, handicap, maxWait, long time.Du
 	t.pauseLocked()
 	var step *turn
 	rank := t.used[processors] + handicap
+	if t.isPush && t.c.ledger.isOverloaded() {
+		// Credit alone then bounds pushes, and they go in one line behind the fetches. Were their starts
+		// to wait for a quiet moment, they would all go in it, and then all wait for storage.
+		rank = max(rank, startRank+time.Duration(StartsPush))
+	}
 	if long >= 2*slice {
 		step, _ = t.awaitTurnLocked(t.ctx, longSteps, 1, t.used[longSteps]+long, 0) // If it fails, so does the next.
 		// Other accounts may be waiting for that place, so it goes first in its own.
@@ -163,9 +169,9 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 	}
 	t.c.wakeLocked()
 	next.granted = make(chan struct{})
-	if t.inWindow && kind == processors {
-		t.c.window.queued++
-		defer func() { t.c.window.queued-- }()
+	if t.isPush && kind == processors {
+		t.c.ledger.queue(1)
+		defer t.c.ledger.queue(-1)
 	}
 	t.waiting.queued[kind]++
 	defer func() { t.waiting.queued[kind]-- }()
@@ -397,7 +403,7 @@ func (t *Ticket) FromPeer() {
 
 // endLocked gives back all that the ticket has.
 func (t *Ticket) endLocked() {
-	t.leaveWindowLocked(!t.cut)
+	t.endPushLocked()
 	t.pauseLocked()
 	for kind := range t.held {
 		t.holdLocked(poolKind(kind), 0)

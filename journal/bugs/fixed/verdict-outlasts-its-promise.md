@@ -8,6 +8,6 @@
 - **Fix:** The limit and the text are back. What only served the longer wait is deleted, with its two tests.
 - **Test:** `TestOutcomeIsUnknownAfter12Seconds` in `propose`, and `TestLandingIsUnknownAfter12SecondsThoughTheLogMoves` in `land`. Both failed without the fix.
   The expected failure `TestRacingCommitsAllLandOnASlowStore` now excuses an unknown outcome after 12 s, not 45, and no longer excuses a refusal.
-- **Cost:** [On a very slow store, outcomes are unknown again,](../../decisions/progress.md#with-the-12-s-back) though fewer than at `61fd4104`. That reopens the bugs of [servers with no peers](../open/no-peers-on-a-slow-store.md) and of [rivals](../open/slow-store-makes-rivals.md).
+- **Cost:** [On a very slow store, outcomes are unknown again,](../../decisions/progress.md#with-the-12-s-back) though fewer than at `61fd4104`. That reopens the bugs of [servers with no peers](../open/no-peers-on-a-slow-store.md) and of [rivals](slow-store-makes-rivals.md).
   [Servers that are starved of processors](../open/overload-slows-the-committer.md) leave some unknown too.
   No more is refused before it is sent: a server cannot tell which push will lose its race, and most of them win in time.

@@ -8,7 +8,7 @@
   The p99 is put down to a new committer, which sends no slow write again until four have shown it the usual time.
 - **Fix:** The first cause, in `1c37a28`. No ceiling was changed. The p99 has not failed again in over 140 runs, but its cause is open.
   Repeating the first writes needs a guess at their time. A fixed one, or one from the time of a read, is too short on a store whose writes are slow, and each new server would then race its own swaps.
-  Slow stores are where [committers become rivals](slow-store-makes-rivals.md), so we did not risk that to save about 160 ms once.
+  Slow stores are where [committers become rivals](../fixed/slow-store-makes-rivals.md), so we did not risk that to save about 160 ms once.
 - **Since then:** With [timed reads](../../decisions/loop-at-its-floor.md) that p99 is about 230 ms, so the open cause no longer comes near its ceiling. In 35 runs two other figures did.
   Once 18.3 MB were written as a tenth restarted, where 18.1 are allowed: one marker of the stand-in committer had stopped the pauses for read-backs for 5 s. It now does for one.
   And in a collection the committer sent up to 47.6 MB of 50, since beside its feeds it owned blocks by chance. In a large zone it now owns none. In 20 runs the worst were then 17.2 and 39.5.

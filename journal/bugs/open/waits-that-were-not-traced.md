@@ -13,7 +13,7 @@
   | On Ceph, [43 requests waited over 15 s](../../measurements/ceph.md), and 25 failures were put down to Kedge. | Not run again. |
   | With forks, the servers' processor time [rose from run to run](../../decisions/cheap-forks.md#what-is-left) on one bucket. | Not run again. |
   | [Several servers committed](../../measurements/full-size-rehearsal.md) in a failover's first three seconds. | Not staged again. [Overload makes rivals too](overload-slows-the-committer.md). |
-  | On 18 and 19 servers under faults, [seven pushes through healthy ones ended unknown](../../reviews/format-8-checked.md#the-checks) after 12 s. | Three more runs did not repeat it. The machine was overloaded. [A later one](../../reviews/third-session-checked.md#the-checks) failed 86 requests of 55,882, as one healthy replica stood still for 12 s. Two causes of such outcomes were staged since: [a peer that has lost the store](replica-waits-for-a-stuck-owner.md), and [overload alone](overload-slows-the-committer.md). A paused peer caused none in two runs. |
+  | On 18 and 19 servers under faults, [seven pushes through healthy ones ended unknown](../../reviews/format-8-checked.md#the-checks) after 12 s. | Three more runs did not repeat it. The machine was overloaded. [A later one](../../reviews/third-session-checked.md#the-checks) failed 86 requests of 55,882, as one healthy replica stood still for 12 s. Two causes of such outcomes were staged since: [a peer that has lost the store](../fixed/replica-waits-for-a-stuck-owner.md), and [overload alone](overload-slows-the-committer.md). A paused peer caused none in two runs. |
   | Pushes at 250 a second through a total throttle of 4.5 s [got 98 refusals and 10 unknown outcomes](../../reviews/third-session-checked.md#the-checks). | None failed in nine more such throttles, on one, three and eight servers. |
   | Everything [stood still for 15 s](../../reviews/faults-without-a-script.md) as a committer resumed, probably through the machine. | Not staged again. |
 

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/credit"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
@@ -262,4 +264,97 @@ func TestHeavyPushesOfALargeFleetShareRecords(t *testing.T) {
 			t.Errorf("a second's %d pushes took %v and made %d records (%v), want at most a third as many, and no queue", perSecond, took, len(records), err)
 		}
 	})
+}
+
+func TestRecordIsWrittenOnceAndLinkedOnceThoughItsCommitterFails(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		a, sender := w.servers[0], w.servers[2]
+		a.warmUp()
+		a.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
+			_, err := a.serveCommit(ctx, from, body)
+			return nil, cmp.Or(err, cluster.ErrUnreachable)
+		})
+		defer w.servers[1].keepSubmitting(newProposal)() // So the next has a head with the record, and reads no index for it.
+		var written atomic.Int64
+		sender.config.OnStored = func(string, []byte) { written.Add(1) }
+		push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: 1}
+		p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, heavyBytes)})
+		sender.submit(p)
+		copies := slices.DeleteFunc(w.logOf(w.head()), func(id wal.EntryID) bool { return id != p.ID })
+		if written.Load() != 1 || len(copies) != 1 {
+			t.Errorf("%d records were written, and the push is logged %d times; want one of each", written.Load(), len(copies))
+		}
+	})
+}
+
+// offer sends proposals for a time, as far as the credit goes. It returns how many were committed in that time, how many were held back, and the longest wait.
+func (s *server) offer(perSecond, length time.Duration) (committed, held int, longest time.Duration) {
+	var (
+		all     sync.WaitGroup
+		mu      sync.Mutex
+		balance credit.Credit
+	)
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Second / perSecond) {
+		balance += s.Credit(testRepo)
+		if balance < credit.Full {
+			held++
+			continue
+		}
+		balance -= credit.Full
+		all.Go(func() {
+			begun := time.Now()
+			_, _, err := s.Submit(s.w.Context(), testRepo, newProposal(), Head{})
+			mu.Lock()
+			defer mu.Unlock()
+			longest = max(longest, time.Since(begun))
+			if err == nil && time.Now().Before(end) {
+				committed++
+			}
+		})
+	}
+	all.Wait()
+	return committed, held, longest
+}
+
+// Its link lets through a third of what is offered.
+func TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		const perSecond, seconds = 500, 10
+		a, link := w.servers[0], make(chan struct{}, 1)
+		a.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
+			link <- struct{}{}
+			time.Sleep(time.Second / perSecond)
+			<-link
+			return a.serveCommit(ctx, from, body)
+		})
+		committed, _, longest := w.servers[1].offer(3*perSecond, seconds*time.Second)
+		t.Logf("%d were committed, and the slowest took %v", committed, longest)
+		if committed < perSecond*seconds*95/100 || longest > 4*time.Second || w.servers[1].swaps.Load() > 0 {
+			t.Errorf("want 95%% of %d, 4 s at most, and no rival", perSecond*seconds)
+		}
+	})
+}
+
+func TestSlowOrSilentStoreCostsNoCredit(t *testing.T) {
+	for name, delay := range map[string]func(since time.Duration) time.Duration{
+		"writes take 2 s":         func(time.Duration) time.Duration { return 2 * time.Second },
+		"writes are held for 5 s": func(since time.Duration) time.Duration { return 5*time.Second - since },
+	} {
+		inWorld(t, 2, func(w *world) {
+			w.servers[0].warmUp()
+			begun := time.Now()
+			for _, s := range w.servers {
+				s.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+					if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+						time.Sleep(delay(time.Since(begun)))
+					}
+					return apply()
+				}
+			}
+			_, held, longest := w.servers[1].offer(200, 8*time.Second)
+			if rival := w.servers[1].swaps.Load(); held > 0 || longest > 7*time.Second || rival > 0 {
+				t.Errorf("%s: %d were held back, the slowest took %v, and their sender made %d swaps", name, held, longest, rival)
+			}
+		})
+	}
 }
