@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -266,23 +265,31 @@ func TestHeavyPushesOfALargeFleetShareRecords(t *testing.T) {
 	})
 }
 
-func TestRecordIsWrittenOnceAndLinkedOnceThoughItsCommitterFails(t *testing.T) {
+func TestRecordIsWrittenOnceThoughItsCommitterFails(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		a, sender := w.servers[0], w.servers[2]
 		a.warmUp()
-		a.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
-			_, err := a.serveCommit(ctx, from, body)
-			return nil, cmp.Or(err, cluster.ErrUnreachable)
-		})
-		defer w.servers[1].keepSubmitting(newProposal)() // So the next has a head with the record, and reads no index for it.
+		a.silent.Store(true)
 		var written atomic.Int64
 		sender.config.OnStored = func(string, []byte) { written.Add(1) }
 		push := &wal.Push{Updates: []wal.Update{{Name: "refs/heads/x", New: git.SHA1.Sum(git.TypeBlob, nil)}}, Lead: 1}
-		p := proposalOf(wal.Entry{Push: push, Inline: make([]byte, heavyBytes)})
-		sender.submit(p)
-		copies := slices.DeleteFunc(w.logOf(w.head()), func(id wal.EntryID) bool { return id != p.ID })
-		if written.Load() != 1 || len(copies) != 1 {
-			t.Errorf("%d records were written, and the push is logged %d times; want one of each", written.Load(), len(copies))
+		if by := sender.submit(proposalOf(wal.Entry{Push: push, Inline: make([]byte, heavyBytes)})); by != "b" || written.Load() != 1 {
+			t.Errorf("%s committed the push, of which %d records were written; want b, and one", by, written.Load())
+		}
+	})
+}
+
+func TestRecordThatIsSentTwiceIsLinkedOnce(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.warmUp()
+		record, data := wal.NewRecord(0, []wal.Proposal{newPush(100, nil)})
+		must(a.storeOf(testRepo, bucket.HedgeIf(false)).putRecord(w.Context(), record, data))
+		send := func() Head {
+			return must(a.commit(w.Context(), testRepo, Head{}, &request{stored: &wal.StoredRecord{Record: record}}))
+		}
+		if first, second := send().Index.Position, send().Index.Position; first != second {
+			t.Errorf("it is at %d and at %d", first, second)
 		}
 	})
 }
