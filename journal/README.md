@@ -50,6 +50,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Checks and waiting landings are rows in the tables of refs](decisions/checks.md)
 1. [Who commits: racing, announcing or forwarding](decisions/commit-designs.md)
 1. [Which requests read the index](decisions/confirming-reads.md)
+1. [Pushes begin on credit](decisions/credits.md)
 1. [A server that has announced does not race while the log moves](decisions/crowds.md)
 1. [Eight servers read the index for themselves](decisions/direct-reads.md)
 1. [A rollback that is noticed stops the service](decisions/fence.md)
@@ -78,6 +79,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One write in a push's way](decisions/one-write.md) (replaced)
 1. [The log orders LFS uploads, but names no object](decisions/ordered-uploads.md) (replaced)
 1. [One place that gives up on storage](decisions/outages.md)
+1. [A sender seals a parcel once, and withdraws no call](decisions/parcels.md)
 1. [What a quiet push, a first push and a fork wait for](decisions/quiet-push-reads.md)
 1. [The replica only reads, and a proposer above it writes](decisions/reader-and-proposer.md)
 1. [Under load, receivers write the records](decisions/receivers-write-records.md)
@@ -401,7 +403,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
-1. [A store that briefly holds writes gets pushes refused as an overload](bugs/open/brief-write-outage-refuses-pushes.md) (partly fixed)
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
@@ -422,15 +423,12 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
-1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/open/overload-slows-the-failover.md)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
-1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/open/replica-waits-for-a-stuck-owner.md)
 1. [A rollback between an upload and its swap left a lost pack in the log](bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
-1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/open/slow-store-makes-rivals.md) (partly fixed)
-1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md)
+1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
@@ -929,6 +927,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Blame refused 15 MB of history](bugs/fixed/blame-refuses-small-history.md)
 1. [When the store throttles, reads of blocks starve the log](bugs/fixed/blocks-starve-the-log.md)
 1. [After a few brief pauses, a paused committer held others' pushes for 4 s](bugs/fixed/brief-pauses-slow-the-failover.md)
+1. [A store that briefly holds writes gets pushes refused as an overload](bugs/fixed/brief-write-outage-refuses-pushes.md)
 1. [An overloaded server answered the API in plain text, and the commands blamed `--server`](bugs/fixed/busy-is-not-json.md)
 1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
@@ -1049,6 +1048,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [One LFS object that the target refused stopped the mirror of every ref](bugs/fixed/one-refused-lfs-object-stops-a-mirror.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
+1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/fixed/overload-slows-the-failover.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [A pass did not report the source's loss of an empty key](bugs/fixed/pass-misses-a-lost-marker.md)
@@ -1091,6 +1091,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Every backup pass said to run `kedge repair`, which put nothing back](bugs/fixed/repair-skips-a-deleted-repos-derived-file.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
+1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/fixed/replica-waits-for-a-stuck-owner.md)
 1. [A rescue dropped the inherited refs of a fork under a reused name](bugs/fixed/rescue-drops-a-reforks-own-branches.md)
 1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
 1. [After a restart, a server did not serve its part of a lost pack](bugs/fixed/restart-ends-a-partly-cached-pack.md)
@@ -1118,6 +1119,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
+1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/fixed/slow-store-makes-rivals.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
 1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
