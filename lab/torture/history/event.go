@@ -180,6 +180,8 @@ type Event struct {
 	// known to be a ref's value. They are promised for the retention from then.
 	// It is zero for a push that carries all that it needs.
 	Seen Time `json:"seen,omitempty"`
+	// Listed is when the listing of a push began, if that was before its Start.
+	Listed Time `json:"listed,omitempty"`
 	// Needs are the stored commits that a push relies on.
 	Needs []string `json:"needs,omitempty"`
 	// Parents has the parent of each commit that a push names or carries, or "" for a root.

@@ -1,10 +1,13 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/http"
 	"regexp"
+	"strings"
+	"time"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/torture/history"
@@ -57,6 +60,12 @@ func outcome(kind history.Kind, err error) history.Outcome {
 	default:
 		return history.Conflict
 	}
+}
+
+// outlastedWindow reports whether a push was rightly refused for its age, which says nothing of its old values.
+func outlastedWindow(e *history.Event, retain time.Duration) bool {
+	saysSo := e.Outcome == history.Conflict && strings.Contains(e.Message, "began before the retention window")
+	return saysSo && e.End.Sub(cmp.Or(e.Listed, e.Start)) >= retain
 }
 
 // notFound recognises "no such repository", which in protocol v2 may come after the handshake.

@@ -140,7 +140,7 @@ func (a *actor) pushListed(to route, p *proposal, due history.Time, propose func
 	}
 	propose()
 	e, pack := p.event(), p.pack()
-	e.Start = due
+	e.Start, e.Listed = due, listing.Start
 	a.perform(to, e, func() error {
 		err := session.Push(p.updates, pack)
 		if err != nil && strings.Contains(err.Error(), "changed back") {

@@ -166,6 +166,9 @@ func (a *actor) perform(to route, e *history.Event, request func() error) {
 	if e.Outcome = outcome(e.Kind, err); err != nil {
 		e.Message, e.Refs, e.Raw = err.Error(), nil, e.Kind != history.Push && errors.Is(err, errCutBody)
 	}
+	if outlastedWindow(e, a.Retain) {
+		e.Outcome = history.Refused
+	}
 	a.history.Add(e)
 	if e.Outcome == history.Refused || e.Outcome == history.Unknown {
 		time.Sleep(failureRest)
