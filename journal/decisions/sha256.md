@@ -56,6 +56,19 @@ Three runs of each, in turn, on 32 cores: the reference load with 10,000 commits
 The wider id shows no cost. The runs differ by more than 3%, so that bound is not proven, and the lower figures are no gain. SHA-256 costs 0% in the loop and 4% in a full clone.
 Packing the large lists of ids at the repository's width was planned, and is not needed by these figures. Memory did grow: a restore takes 368 bytes for each ref, not 288, so it may now have five eighths of `--memory`, and 2 GiB still takes any.
 
+A second measurement took the servers' processor time for each request, with `kedge-lab cost --servers 2 --files 5000 --commits 5000 --refs 5000 --branches 1500 --duration 2s --tier fast`. Each side ran eight times, in turn with the other, six at once on five cores each. The host could not count instructions, and withheld processor time in every round. Medians in ms, with the range:
+
+| | push | fetch | the two | full clone |
+|---|---|---|--:|---|
+| before the wider id (9c23d8d1) | 7.2 (5.3–10.8) | 4.0 (3.5–6.6) | 11.2 | 89 (81–104) |
+| after it (6e8cf991) | 7.3 (6.8–7.6) | 4.0 (3.6–4.5) | 11.3 | 83 (79–96) |
+| before the second hash (faa31b53) | 8.2 (6.0–9.2) | 3.4 (3.1–6.2) | 11.7 | 86 (80–99) |
+| after it (d0f2c3e7) | 8.1 (6.9–9.1) | 3.5 (3.4–4.1) | 11.6 | 79 (73–86) |
+| d826cbcf, SHA-1 | 8.1 (5.6–11.0) | 2.7 (2.5–4.4) | 10.8 | 82 (79–90) |
+| d826cbcf, SHA-256 | 7.4 (7.0–8.8) | 3.0 (2.7–3.2) | 10.4 | 81 (78–97) |
+
+By the medians, SHA-1's loop costs 0.7% more after the first commit and 0.3% less after the second, and its full clone no more. SHA-256 costs no more than SHA-1, except 8% in a fetch by itself. The spread is still far over 3%, so a cost that small cannot be ruled out.
+
 ## Wrong guesses
 
 - **SHA-256 first, for a Git before 2.41.** Such a Git cannot push SHA-256 to an offer that begins with SHA-1, and works either way with the other order. But the lab's client imitates Git 2.39, and failed on the 64 zeros. Others' tools may too. SHA-1 now always comes first (79543290), and that Git needs the repository created for it.
@@ -66,3 +79,16 @@ Packing the large lists of ids at the repository's width was planned, and is not
 
 The build tag `sha256` gives the existing tests, the simulation, the benchmark and the drills that hash. The lab's own id is an array of either length, so its SHA-1 figures compare with earlier ones.
 That found: `kedge clone` leaving every such clone to Git; 40 zeros for its hook; a mirror's cut-over, and its check of bans, with a cache of the wrong hash; and a log's cursor of over 32 KiB.
+
+CI repeats the tests against Git 2.56, 32 schedules of each kind and the short drills with the tag. A run of the other packages with it failed in seven tests, each for an assumption of its own: a length of 40 digits, a request that named no hash, an old format, or the order of Git's configuration.
+The long drills ran once, on a starved machine. `floods` ran out of time. In `segments` and `brief-outages`, a listing outlasted the 3 s retention window, and the recorder read the push's refusal as a wrong old value. That has nothing to do with the hash, and the recorder now tells the two apart.
+
+| what was asked | evidence |
+|---|---|
+| Everything works in both. | The runs above, and [an independent check](../reviews/sha256-checked.md) on the real programs. |
+| Mixing is refused, and changes nothing. A name may come back with the other hash. | `TestHashesDoNotMix`, `TestOneOfTwoFirstPushesChoosesTheHash`, `TestCommandsCarryAHashAndMixNone`, `TestMoveKeepsTheHashOfAnEmptyRepositoryAndOfASuccessor`. When Git itself stops a push, its message names neither hash. |
+| Five libraries push to a new name as before. | `TestOnlyGitItselfIsOfferedTwoHashes`, and the check ran each. [Dulwich cannot add a ref to a SHA-256 repository.](../bugs/open/hashes-meet-roughly.md) |
+| SHA-1's stored bytes do not grow. | In the check, every file had its old size but the pack, which has since gained its graph: 0.04% in all. |
+| The bounds of 3% and 15%. | [Met by the medians](#figures). The first is within the noise. |
+| Derived files are used in both. | The drill `derived-files` fails unless each kind was used, and passes with the tag. |
+| The quick start works with Git 3's default, and the manual tells CI which hash to give. | A first push and a clone of a SHA-256 repository with Git 2.56. [The manual](../../docs/git.md#sha-1-and-sha-256). |
