@@ -7,7 +7,10 @@
 - **Cause:** With no owners, each server reads the snapshot pack of 114 MB, and every other block, from the bucket. That was 1.5 GB a second, and the store throttled 316,000 reads in 50 s. The log's records lie under the same prefix, and get no priority.
 - **Tried:** [Pacing the reads of blocks](../fixed/blocks-starve-the-log.md). On 42 processes no request then failed, though pushes took up to 30 s. It stalled pushes elsewhere, and was undone.
 - **Fix:** Blocks now [wait in a paced line, which the log's reads pass](../fixed/blocks-starve-the-log.md). That has the figures, on 40 and 100 processes. It was not run again at full size.
+  Such a server now also [builds no copy, and reads 4 MiB at a time](../../decisions/lone-servers.md). In a simulation with S3's limits, 300 then failed nothing, and the push p99 was 599 ms.
+  An index that carries the last records was built, and lost.
 - **Left:** Each such server also reads every record itself, and nothing helps once those reads alone exceed the store's limit.
+  The committer spaces its records to keep those reads at 1,200 a second, but counts only the servers that take pushes, and does not know a lower limit.
   With 100 processes, 60 reads a second and one push a second, a draft of the fix took up to 49 s for a push in one run, and failed one push and two clones in another.
 - **Cost:** Each server with no peers still reads its own blocks, so clones take as long as the store's limit demands.
 - **Test:** `TestBlocksOfAFleetWithoutPeersLeaveAPushItsReads` in `blocks`. It replaces an expected failure that wanted eight such servers to get a block in fewer than eight reads, which none can.
