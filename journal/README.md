@@ -66,6 +66,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Splitting the largest types](decisions/large-types.md)
 1. [Entries that land late](decisions/late-entries.md)
 1. [Every change names a position, and the log judges it](decisions/late-requests-in-format-7.md)
+1. [A server with no peers announces at once, and reads less](decisions/lone-servers.md)
 1. [The loop near its floor](decisions/loop-at-its-floor.md)
 1. [A push of a few megabytes stays in memory, and takes three steps](decisions/modest-pushes.md)
 1. [A call that destroys or publishes names what it has seen, and a position always binds](decisions/name-what-was-seen.md)
@@ -173,6 +174,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Gossip sends its backlog at once, and resting is no news](decisions/gossip-rounds.md)
 1. [Many small repositories: fewer requests, and no key that the whole fleet reads](decisions/many-repositories.md)
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
+1. [A newcomer to a large fleet takes no role at first](decisions/newcomers.md)
 1. [Abort no upload for its age, and read the store's rules](decisions/no-abort-by-a-clock.md)
 1. [Stored bytes are read on demand, through one cache](decisions/one-cache.md)
 1. [One connection to each peer, inside TLS](decisions/peer-calls.md)
