@@ -145,7 +145,7 @@ func (s *Store) spawn(work func()) (begun bool) {
 // aheadBytes bounds a scan's step, so that on a small cache several scans do not evict what they have yet to read.
 func (s *Store) aheadBytes() int64 {
 	const cacheShare = 16
-	return min(max(s.config.Cache.LentRoom()/cacheShare/stripeBytes, 1)*stripeBytes, maxAheadBytes)
+	return min(max(s.config.Cache.Room()/cacheShare/stripeBytes, 1)*stripeBytes, maxAheadBytes)
 }
 
 // Tick must be called once a second, for as long as it reports that the store holds something.

@@ -110,32 +110,6 @@ func (c *Cache) Close() error {
 	return c.folder.close()
 }
 
-// LentRoom is Room with the present loans.
-func (c *Cache) LentRoom() int64 { return c.disk.lentRoomBytes() }
-
-// Lend is for a job that reads to and fro among so many stored bytes, while its temporary files take their room. Until
-// end is called, blocks may have that much of the disk, even beyond the limit, as those files may. [Cache.Room] does not
-// count it, so nothing is pinned there. A disk with little free space lends less, since the job cannot do without its files.
-func (c *Cache) Lend(bytes int64) (end func()) {
-	bytes = max(0, min(bytes, c.lendableBytes()-c.disk.lentBytes.Load()))
-	c.disk.lentBytes.Add(bytes)
-	return func() {
-		c.disk.lentBytes.Add(-bytes)
-		c.reserveDisk(0)
-	}
-}
-
-// lendableBytes bounds all loans together.
-func (c *Cache) lendableBytes() int64 {
-	const freeShare = 4
-	return c.freeBytes() / freeShare
-}
-
-// RoomWith returns what blocks may take during loans of so many bytes in all.
-func (c *Cache) RoomWith(loanBytes int64) int64 {
-	return max(c.Room(), min(loanBytes, c.lendableBytes()))
-}
-
 // TempDir returns a folder for scratch files, which Open empties. Call it for each
 // use: it restores a folder that was wiped.
 func (c *Cache) TempDir() string {

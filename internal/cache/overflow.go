@@ -11,7 +11,6 @@ func (f *File) Overflow(i int, data []byte) bool {
 	f.mu.RLock()
 	thrashing := c.now.Load() < b.missedUntil && b.holds == 0 && !f.Has(i)
 	f.mu.RUnlock()
-	// The end of one loan evicts the blocks for which the next has room.
 	if !thrashing || c.disk.fits(f.length(i)) || c.staysLongerOnDisk(f.length(i)) || f.PutInMemory(i, data, false) != nil {
 		return false
 	}
@@ -28,7 +27,7 @@ func (f *File) Overflow(i int, data []byte) bool {
 
 // staysLongerOnDisk reports whether the memory is full too, and has less room than the disk.
 func (c *Cache) staysLongerOnDisk(bytes int64) bool {
-	return !c.memory.fits(bytes) && c.disk.lentRoomBytes()-c.disk.pinned() > c.memory.roomBytes()
+	return !c.memory.fits(bytes) && c.disk.roomBytes()-c.disk.pinned() > c.memory.roomBytes()
 }
 
 // drainOverflow evicts the blocks that have been in memory for a whole tick.

@@ -18,8 +18,6 @@ type tier struct {
 	limitBytes atomic.Int64
 	// othersBytes, unless nil, returns the part of the limit that is not for blocks just now.
 	othersBytes func() int64
-	// lentBytes is the least that blocks may take, whatever the limit. See [Cache.Lend].
-	lentBytes atomic.Int64
 
 	mu sync.Mutex
 	// usedBytes includes the pinned blocks, which are in neither queue.
@@ -51,8 +49,6 @@ func (t *tier) roomBytes() int64 {
 	return max(0, t.limitBytes.Load()-t.othersBytes())
 }
 
-func (t *tier) lentRoomBytes() int64 { return max(t.roomBytes(), t.lentBytes.Load()) }
-
 func (t *tier) used() int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -65,7 +61,7 @@ func (t *tier) pinned() int64 {
 	return t.pinnedBytes
 }
 
-func (t *tier) fits(bytes int64) bool { return bytes <= t.lentRoomBytes()-t.used() }
+func (t *tier) fits(bytes int64) bool { return bytes <= t.roomBytes()-t.used() }
 
 func (t *tier) add(bytes int64) {
 	t.mu.Lock()
@@ -76,7 +72,7 @@ func (t *tier) add(bytes int64) {
 // reserve takes room, evicting blocks for it. The caller must hold no file's lock.
 func (t *tier) reserve(bytes int64) bool {
 	for {
-		roomBytes := t.lentRoomBytes()
+		roomBytes := t.roomBytes()
 		t.mu.Lock()
 		fits := bytes <= roomBytes-t.usedBytes
 		if fits {

@@ -127,12 +127,6 @@ func (f *Files) store(ctx context.Context, link bucket.Link, content *scratch.Sp
 	return content.Check()
 }
 
-// LendDisk is [cache.Cache.Lend].
-func (f *Files) LendDisk(bytes int64) (end func()) { return f.set.config.Cache.Lend(bytes) }
-
-// RoomWith is [cache.Cache.RoomWith].
-func (f *Files) RoomWith(loanBytes int64) int64 { return f.set.config.Cache.RoomWith(loanBytes) }
-
 // Lacks reports whether a file that was stored for an entry is known to have gone before it was linked.
 // Whoever would use one again after a stale verdict asks first.
 func (f *Files) Lacks(ctx context.Context, key string) bool {

@@ -350,7 +350,7 @@ func (s *server) assemble(others peers) {
 	})
 	s.maintenance = maintain.New(maintain.Config{
 		Bucket: s.bucket, Replicas: s.replicas, Retain: s.Retain, MemoryBytes: s.memoryBytes(), Log: s.Log, Metrics: s.metrics,
-		CacheBytes: s.CacheBytes, SegmentBytes: s.SegmentBytes, Processors: runtime.GOMAXPROCS(0), OwnMachine: others == nil,
+		SegmentBytes: s.SegmentBytes, Processors: runtime.GOMAXPROCS(0), OwnMachine: others == nil,
 		// A [Local] server has no flow control until it serves.
 		TakeTurns: func(ctx context.Context, urgent bool) context.Context { return s.flow.Upkeep(ctx, urgent) },
 	})

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -183,7 +182,6 @@ func TestFullCache(t *testing.T) {
 	const limitBytes = 8 << 20
 	c := start(t, config{Flags: []string{fmt.Sprint("--cache-limit=", limitBytes)}})
 	s, repos := c.Servers[0], map[string]*repo{}
-	firstUpkeep := time.Now().Add(10 * time.Second) // That may exceed the limit while it runs.
 	for n, size := range []int{3 << 20, 3 << 20, 3 << 20, 3 << 20, 2 * limitBytes} {
 		name := fmt.Sprint("acme/web", n)
 		repos[name] = seed(t, c, s.Remote(name), files{"a": noise(size)})
@@ -200,10 +198,9 @@ func TestFullCache(t *testing.T) {
 	}
 	for name, r := range repos {
 		checkSame(t, c, r, s.Remote(name))
-		if total := used(); total > limitBytes && time.Now().Before(firstUpkeep) {
+		if total := used(); total > limitBytes {
 			t.Errorf("the cache has %d bytes", total)
 		}
-		testcluster.Eventually(t, "upkeep has given back its room", func() bool { return used() <= limitBytes })
 	}
 }
 

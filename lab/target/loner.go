@@ -37,5 +37,6 @@ func (c *Cluster) StartLoner(ctx context.Context, binary, cacheDir string, flags
 	if err != nil {
 		return nil, nil, fmt.Errorf("start %s serve: %w", binary, err)
 	}
+	loner.Servers[0].PID = p.Pid
 	return loner, func() { p.Stop(syscall.SIGKILL, stopTimeout) }, nil
 }

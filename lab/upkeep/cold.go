@@ -7,7 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -64,7 +66,7 @@ func (l *Loner) measure(ctx context.Context, request func() (sentBytes int64, ch
 	if err != nil {
 		return c, err
 	}
-	began, peakBytes := time.Now(), watchFolder(l.dir)
+	began, peakBytes := time.Now(), watchFolder(l.dir, l.cluster.Servers[0].PID)
 	l.firstByte = began
 	sent, check, err := request()
 	c = Cost{FirstByte: l.firstByte.Sub(began), Took: time.Since(began), SentBytes: sent}
@@ -80,8 +82,9 @@ func (l *Loner) measure(ctx context.Context, request func() (sentBytes int64, ch
 	return c, err
 }
 
-// watchFolder looks at the disk that a folder takes, until its result is called. Files that have no name are missed.
-func watchFolder(dir string) (peakBytes func() int64) {
+// watchFolder looks at the disk that a folder takes, until its result is called. That includes the files there that have no name, if the
+// system shows those that a process has open.
+func watchFolder(dir string, pid int) (peakBytes func() int64) {
 	stop, peak := make(chan struct{}), make(chan int64)
 	go func() {
 		var most int64
@@ -89,9 +92,9 @@ func watchFolder(dir string) (peakBytes func() int64) {
 			select {
 			case <-stop:
 				ended = true
-			case <-time.After(time.Second / 4):
+			case <-time.After(time.Second / 10):
 			}
-			var bytes int64
+			bytes := namelessBytes(dir, pid)
 			_ = filepath.WalkDir(dir, func(name string, _ fs.DirEntry, _ error) error { // Files come and go meanwhile.
 				var info syscall.Stat_t
 				if syscall.Lstat(name, &info) == nil {
@@ -107,6 +110,17 @@ func watchFolder(dir string) (peakBytes func() int64) {
 		close(stop)
 		return <-peak
 	}
+}
+
+func namelessBytes(dir string, pid int) (bytes int64) {
+	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is well formed.
+	for _, name := range open {
+		var info syscall.Stat_t
+		if path, _ := os.Readlink(name); strings.HasPrefix(path, dir) && syscall.Stat(name, &info) == nil && info.Nlink == 0 {
+			bytes += info.Blocks * 512
+		}
+	}
+	return bytes
 }
 
 // Collect runs kedge repo gc on the server.

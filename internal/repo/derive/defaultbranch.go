@@ -125,7 +125,6 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 			keep = min(keep, i)
 		}
 	}
-	defer r.LendForWalk(r.snap)()
 	objects = forScan(objects)
 	commits, err := files[:keep].Lacking(ctx, objects, tip.ID, maxFilteredCommits)
 	if err != nil || len(commits) < patience(leastLacking, r.quiet) {

@@ -44,9 +44,6 @@ const (
 	maxScratchBytes = 1 << 40
 	maxCacheBytes   = 192 << 20
 
-	// maxLoanBytes bounds the disk that one step borrows. See [Job.LendForWalk].
-	maxLoanBytes = 2 << 30
-
 	// Actor is the author that maintenance's entries are logged under.
 	Actor = "kedge"
 )
@@ -65,8 +62,6 @@ type Env struct {
 	MemoryBytes int64
 	Log         *slog.Logger
 	Metrics     Metrics
-	// LoanBytes, unless zero, replaces maxLoanBytes. Tests shrink it with the repository.
-	LoanBytes int64
 	// Processors bounds the goroutines that one job computes on. Zero is one.
 	Processors int
 	// TakeTurns, unless nil, gives a goroutine of upkeep the meter by which it shares the processors.

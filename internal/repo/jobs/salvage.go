@@ -53,11 +53,6 @@ func unstampedLFSKey(s *wal.State, oid string) wal.LFSKey {
 // EachLFSPointer calls fn for each pointer that is stored in one of a name's repositories, living or deleted.
 func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal.Incarnation, fn func(oid string)) error {
 	scan := func(files []*pack.File, _ *refs.Map) error {
-		var storedBytes int64
-		for _, f := range files {
-			storedBytes += f.Size()
-		}
-		defer j.LendAmong(storedBytes)()
 		source := j.NewSource(files)
 		for _, f := range files {
 			if err := EachLFSPointerIn(ctx, source, f, fn); err != nil {

@@ -162,7 +162,6 @@ func (r remover) reachingRefs(ctx context.Context, snap *replica.Snapshot) (name
 		return nil, err
 	}
 	snap.NoteScan()
-	defer r.LendForWalk(snap)()
 	r.Progressf("Looking for the objects under %d refs", snap.RefStats.Count)
 	for ref, err := range cost.Each(ctx, snap.Refs.Scan("", "")) {
 		reaches := false

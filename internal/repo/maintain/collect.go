@@ -147,17 +147,14 @@ func (c collector) condemn(ctx context.Context, v *survey, chosen []bool) error 
 // those packs. What it has logged outlasts this job: a later survey finds those objects in the staged packs first.
 func (c collector) stage(ctx context.Context, v *survey, chosen []bool) error {
 	var live int
-	var largestBytes int64
 	for n := range chosen {
 		if chosen[n] {
 			live += v.Live.Slice(n, n+1).Len()
-			largestBytes = max(largestBytes, v.liveBytes(n))
 		}
 	}
 	if live == 0 {
 		return nil
 	}
-	defer c.lendIfShort(v.snap, v.list.Source.Files(), 2*largestBytes)()
 	c.Progressf("Writing %d live objects", live)
 	k := c.newKeeper(ctx, v.snap, v.list, chosen, true)
 	defer k.close()
@@ -180,7 +177,6 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	defer c.lendIfShort(snap, files, 0)()
 	list, condemned := c.listOf(files), make([]bool, len(files))
 	for n, p := range snap.Packs {
 		condemned[n] = p.Condemned

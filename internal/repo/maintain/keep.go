@@ -18,8 +18,6 @@ import (
 const (
 	// A pack keeps nearly all its deltas if no more than one part in thinGarbageShare is taken from it.
 	thinGarbageShare = 8
-	// The drafts that are made at once have about one part in draftsShare of the disk. Each is there twice while it gets its graph.
-	draftsShare = 8
 )
 
 // A keeper writes what a collection keeps of some packs, each object in the place of the pack that had it.
@@ -66,6 +64,9 @@ func (j *job) newKeeper(ctx context.Context, snap *replica.Snapshot, list prune.
 // keep logs the selected objects of the inputs. If their deltas are too costly to make again, it keeps the bases too, though they are garbage.
 func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
 	k.parts = k.cut(objects)
+	if err := k.awaitRoom(min(objects.Bytes(), 2*k.stagedPackBytes)); err != nil {
+		return 0, err
+	}
 	err := k.writeParts()
 	if errors.Is(err, rewrite.ErrCostly) && k.thorough && k.config.OwnMachine {
 		k.Progressf("Making costly deltas again, which may take much time and space")
@@ -87,13 +88,8 @@ func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
 	return garbage, err
 }
 
-// partBytes caps a part, unless one pack's share has more. It also caps the parts that are copied at once.
-func (k *keeper) partBytes() int64 {
-	if k.config.CacheBytes == 0 {
-		return k.stagedPackBytes
-	}
-	return min(k.stagedPackBytes, max(k.config.CacheBytes/draftsShare, k.largeBytes()))
-}
+// partBytes caps a part, unless one pack's share has more.
+func (k *keeper) partBytes() int64 { return min(k.stagedPackBytes, k.draftBytes()) }
 
 // cut returns parts that are not empty. None reaches over a pack that stays, since that may need its first objects, and its last that pack.
 func (k *keeper) cut(objects prune.Selection) (parts []part) {
@@ -133,7 +129,7 @@ func (k *keeper) writeParts() (err error) {
 		bytes := k.parts[start].Bytes()
 		for end = start + 1; k.copies && end < min(len(k.parts), start+k.Width(), start+maxMergesAtOnce); end++ {
 			bytes += k.parts[end].Bytes()
-			if k.config.CacheBytes > 0 && bytes > k.partBytes() {
+			if bytes > k.draftBytes() {
 				break
 			}
 		}

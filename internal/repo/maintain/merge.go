@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -129,12 +128,12 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 			if slices.Contains(taken, true) {
 				outcome = othersAtWork
 			} else if quiet && !snap.Collecting() {
-				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.quietMergeBytes())
+				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.mergeBytes())
 				all = append(all, m.planSegmentSearches(snap.State)...)
 				return all[:min(1, len(all))]
 			}
 			for start, end := range freeRuns(packs, taken[sealed:], func(p *wal.Pack) bool { return !p.Condemned }) {
-				if r := planMerge(packs[start:end], busyMergeBytes(m.config.CacheBytes)); r != nil {
+				if r := planMerge(packs[start:end], m.mergeBytes()); r != nil {
 					return []*repack{r}
 				}
 			}
@@ -182,7 +181,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 				return err
 			}
 			packs := packsThrough(snap.State, began)
-			merges := planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.quietMergeBytes())
+			merges := planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.mergeBytes())
 			merges = append(merges, m.fewSegmentSearches(snap.State)...)
 			merges = merges[:min(len(merges), maxMergesAtOnce)]
 			more = len(merges) > 0
@@ -190,7 +189,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 			for _, r := range merges {
 				walked = append(walked, jobs.WalkedBytes(r.inputs...))
 			}
-			return m.InParallelWithin(ctx, m.BytesAtOnce(len(merges)), walked, func(ctx context.Context, i int) error {
+			return m.InParallelWithin(ctx, m.BytesAtOnce(), walked, func(ctx context.Context, i int) error {
 				return m.merge(ctx, snap, merges[i])
 			})
 		})
@@ -245,17 +244,6 @@ func planReversal(s *wal.State, packs []*wal.Pack) *repack {
 // isLarge is true of a repository whose clones take their bytes from segments, or will once those can be made.
 func isLarge(s *wal.State) bool {
 	return s.SealedPacks() > 0 || sum(sizes(withoutLargeBlobPacks(s.Packs))) >= largePackBytes
-}
-
-// quietMergeBytes caps the other merges. It is less than maxPackBytes only on a disk that has no room to walk so large a pack.
-func (m merger) quietMergeBytes() int64 {
-	return min(max(m.BytesAtOnce(1), 2*m.largeBytes()), maxPackBytes)
-}
-
-// busyMergeBytes caps a merge that runs beside requests. Its scratch files, of about three times its size, take the room of their blocks.
-func busyMergeBytes(cacheBytes int64) int64 {
-	const cacheShare = 8
-	return min(max(cmp.Or(cacheBytes/cacheShare, maxPackBytes), largePackBytes), maxPackBytes)
 }
 
 // planMerge returns a merge of up to limitBytes that is worthwhile, with no drafts yet, or nil.

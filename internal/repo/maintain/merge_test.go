@@ -103,8 +103,8 @@ func TestLargeRepositorySearchesOnlyItsSmallPacks(t *testing.T) {
 
 func TestMergeBesideRequestsLeavesThemMostOfTheCache(t *testing.T) {
 	packs := slices.Repeat([]int64{32 << 20}, 100)
-	for cacheBytes, want := range map[int64]int64{0: maxPackBytes, 1 << 20: largePackBytes, 2 << 30: 256 << 20, 64 << 30: maxPackBytes} {
-		if start, end := chooseMerge(packs, busyMergeBytes(cacheBytes)); sum(packs[start:end]) != want {
+	for cacheBytes, want := range map[int64]int64{1 << 20: largePackBytes, 2 << 30: 256 << 20, 64 << 30: maxPackBytes} {
+		if start, end := chooseMerge(packs, mergeBytesFor(cacheBytes)); sum(packs[start:end]) != want {
 			t.Errorf("with a cache of %d bytes, merged %d, want %d", cacheBytes, sum(packs[start:end]), want)
 		}
 	}

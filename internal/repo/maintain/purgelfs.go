@@ -218,7 +218,6 @@ func (r remover) otherPointers(ctx context.Context, snap *replica.Snapshot, k ki
 			born = d.Fork.Ancestors[0].Born
 		}
 		err := fork.WithPacks(ctx, snap, line, func(packs []*wal.Pack, files []*pack.File) error {
-			defer r.LendAmong(sum(sizes(packs)))()
 			source := r.NewSource(files)
 			for i, f := range files {
 				found, known := r.lfs.others.Load(packs[i].Link.Name())

@@ -59,6 +59,8 @@ type rewriter struct {
 	hurried bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
 	largeBlobPackBytes int64
+	// roomParts is what it has claimed of the room for drafts.
+	roomParts int64
 }
 
 // A method is how the next draft is made.
@@ -137,6 +139,7 @@ func (w *rewriter) foldMayHold(bytes int64) bool {
 
 func (w *rewriter) close() {
 	w.space.Close()
+	w.draftRoom.Release(w.roomParts)
 	if w.hasTurn {
 		w.largeFold.Unlock()
 	}
@@ -145,7 +148,11 @@ func (w *rewriter) close() {
 // merge replaces the inputs with all their objects.
 func (w *rewriter) merge() (err error) {
 	defer w.close()
-	defer w.lendForMerge()()
+	if !w.inputs[0].Loose() { // Pushes wait for a fold.
+		if err := w.awaitRoom(sum(sizes(w.rewritten()))); err != nil {
+			return err
+		}
+	}
 	w.Progressf("Merging %d packs of %d objects", len(w.replaced), jobs.CountObjects(w.replaced))
 	w.later = firstFiles(w.later, w.stagedPackBytes)
 	if !w.copies {
@@ -227,15 +234,6 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 		return err
 	}
 	return blame(job.Verify(w.ctx, files...))
-}
-
-// lendForMerge makes room for the blocks of a whole merge, since its checks go to and fro as its search does. A copier reads only
-// its inputs, and a fold little more than what pushes have just read. Other merges also read the later packs, and bases in any earlier one.
-func (w *rewriter) lendForMerge() (end func()) {
-	if w.snap == nil || w.isFold {
-		return w.LendAmong(2 * sum(sizes(w.rewritten())))
-	}
-	return w.LendForWalk(w.snap)
 }
 
 // add makes a pack the next draft, unless it has enough large blobs and something else. Then it makes two.

@@ -121,7 +121,6 @@ func (s *sealer) next(ctx context.Context, snap *replica.Snapshot) (err error) {
 			return err
 		}
 	}
-	defer s.LendForWalk(snap)()
 	d, err := s.newDraft(ctx, snap)
 	if err != nil {
 		return err

@@ -47,6 +47,9 @@ func (d *segmentDraft) publish(ctx context.Context, head segment.Mark) error {
 	}
 	w := copierOf(ctx, d.job, d.state, &repack{inputs: inputs}, copied)
 	defer w.close()
+	if err := w.awaitRoom(bytes); err != nil {
+		return err
+	}
 	w.source, w.hurried = d.source, false
 	blobs := d.contents.List(copied, segment.Blobs, segment.LargeBlobs)
 	if largeBytes >= max(d.config.SegmentBytes/partShare, 1) {
@@ -185,7 +188,6 @@ func (s *sealer) trim(ctx context.Context, snap *replica.Snapshot) (trimmed bool
 		return nil
 	}
 	err = s.withClaim(snap.State, plan, func(r []*repack) error {
-		defer s.LendForWalk(snap)()
 		p := r[0].inputs[0]
 		f := files[slices.Index(snap.Packs, p)]
 		rest, err := segment.Without(f, pack.NewSet(nil, files[:start]...), func() error { return cost.Check(ctx) })
@@ -194,6 +196,9 @@ func (s *sealer) trim(ctx context.Context, snap *replica.Snapshot) (trimmed bool
 		}
 		w := copierOf(ctx, s.job, snap.State, r[0], []*pack.File{f})
 		defer w.close()
+		if err := w.awaitRoom(p.Link.Size); err != nil {
+			return err
+		}
 		w.source, w.hurried = source, !f.HasGraph()
 		if rest.Len() > 0 {
 			if err := w.copyListing(rest, nil, p.Link.Size); err != nil {

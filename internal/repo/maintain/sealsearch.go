@@ -35,7 +35,7 @@ func (e *env) fewSegmentSearches(s *wal.State) []*repack {
 	for _, r := range searches {
 		bytes += r.inputs[0].Link.Size
 	}
-	if bytes > 2*e.config.SegmentBytes {
+	if bytes > e.config.SegmentBytes/2 {
 		return nil
 	}
 	return searches
@@ -43,7 +43,6 @@ func (e *env) fewSegmentSearches(s *wal.State) []*repack {
 
 // searchSegment replaces the last pack of a segment by one with the same objects, so its record holds but for the offsets.
 func (m merger) searchSegment(ctx context.Context, snap *replica.Snapshot, r *repack, s wal.Sealed) error {
-	defer m.LendForWalk(snap)()
 	files, err := snap.Files(ctx, snap.Packs[:s.End])
 	if err != nil {
 		return err
@@ -51,6 +50,9 @@ func (m merger) searchSegment(ctx context.Context, snap *replica.Snapshot, r *re
 	own, bytes := files[s.End-1:], r.inputs[0].Link.Size
 	w := copierOf(ctx, m.job, snap.State, r, own)
 	defer w.close()
+	if err := w.awaitRoom(bytes); err != nil {
+		return err
+	}
 	w.source, w.hurried = m.NewSource(files), false
 	m.Progressf("Searching a segment of %d objects for deltas", own[0].Len())
 	job := rewrite.Job{Source: w.source, Before: pack.NewSet(nil, files[:s.End-1]...), Tip: s.Tip, Budget: m.config.NewBudget(bytes, rewrite.AmpleWorkBytes)}

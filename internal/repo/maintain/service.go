@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/rewrite"
@@ -27,8 +28,6 @@ type Config struct {
 	Retain time.Duration
 	// MemoryBytes is the server's budget, of which each step's cache gets a share. Zero is ample.
 	MemoryBytes int64
-	// CacheBytes is the limit on its disk, which scratch files share with the cache. Zero is ample.
-	CacheBytes int64
 	// TakeTurns, unless nil, gives background work the meter by which it shares the processors.
 	TakeTurns func(_ context.Context, urgent bool) context.Context
 	// Processors bounds the goroutines that one job computes on. Zero is one.
@@ -51,6 +50,8 @@ type env struct {
 	queue  jobs.Queue
 	pools  pools
 	claims claims
+	// draftRoom is for [rewriter.awaitRoom].
+	draftRoom *semaphore.Weighted
 	// Forks makes forks, and keeps their files.
 	Forks *fork.Service
 	// markedWithin is how long a sweep allows for marks. It is [replica.MarkedWithin], except in tests.
@@ -93,7 +94,7 @@ func New(config Config) *Service {
 		TakeTurns: config.TakeTurns, Log: config.Log, Metrics: jobs.NewMetrics(config.Metrics),
 	}
 	s := &Service{
-		env:        &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, pools: newPools(config.MemoryBytes)},
+		env:        &env{config: config, clock: config.Replicas.Config().Clock, jobs: shared, pools: newPools(config.MemoryBytes), draftRoom: newDraftRoom()},
 		schedulers: map[wal.Repo]*scheduler{},
 	}
 	s.Forks = fork.New(shared, fork.Upkeep{AwaitCheckpoint: s.awaitCheckpoint, HastenRound: s.hastenRound})

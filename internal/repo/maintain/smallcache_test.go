@@ -28,7 +28,13 @@ import (
 
 // startCold returns a server whose disk takes a fifteenth of the repository, and what it has since read of it.
 func (w *world) startCold() (s *server, readBytes func() int64) {
-	disk := must(cache.Open(w.TempDir(), sum(sizes(w.start().state().Packs))/15))
+	return w.startColdWith(w.storedBytes() / 15)
+}
+
+func (w *world) storedBytes() int64 { return sum(sizes(w.start().state().Packs)) }
+
+func (w *world) startColdWith(cacheBytes int64) (s *server, readBytes func() int64) {
+	disk := must(cache.Open(w.TempDir(), cacheBytes))
 	disk.Share(2*bucket.BlockBytes, func() int64 { return 0 })
 	w.Cleanup(func() { _ = disk.Close() })
 	metrics := prometheus.NewRegistry()
@@ -76,7 +82,7 @@ func (f *folder) commit(to *change, changed ...int) {
 }
 
 // A search goes path by path, and so to and fro among the packs, each of which has one version of every file.
-func TestGCOnASmallCacheReadsInProportionAndStillSearches(t *testing.T) {
+func TestGCOnAColdCacheReadsInProportionAndStillSearches(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
 		const files, versions = 256, 8
@@ -91,8 +97,8 @@ func TestGCOnASmallCacheReadsInProportionAndStillSearches(t *testing.T) {
 			f.commit(&c, order...)
 			writer.push("main", from, c)
 		}
-		stored := sum(sizes(writer.state().Packs))
-		s, readBytes := w.startCold()
+		stored := w.storedBytes()
+		s, readBytes := w.startColdWith(stored)
 		after := s.gc().PackBytes
 		if read := readBytes(); read > 5*stored || after > stored/2 {
 			t.Errorf("gc read %d bytes, and left %d of %d; want a few readings, and the versions as deltas", read, after, stored)

@@ -35,7 +35,6 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first int
 	if err != nil {
 		return nil, err
 	}
-	defer c.lendIfShort(snap, files, 0)()
 	v := &survey{snap: snap, list: c.listOf(files), horizon: horizon}
 	mark := func(first int, tip git.ID) (err error) {
 		v.first = first
@@ -49,23 +48,6 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first int
 		}
 	}
 	return v, mark(first, git.ID{})
-}
-
-// lendIfShort borrows disk for a step of a collection, unless half the cache takes its scratch files and all
-// that it goes to and fro in: the indexes, and the packs that have no graph.
-func (c collector) lendIfShort(snap *replica.Snapshot, files []*pack.File, scratchBytes int64) (end func()) {
-	bytes := scratchBytes
-	for n, f := range files {
-		if f.HasGraph() || snap.Packs[n].LargeBlobs {
-			bytes += f.IndexBytes()
-		} else {
-			bytes += f.Size()
-		}
-	}
-	if bytes <= c.BytesAtOnce(0) {
-		return func() {}
-	}
-	return c.LendAmong(snap.Bytes() + scratchBytes)
 }
 
 func (c collector) listOf(files []*pack.File) prune.List {

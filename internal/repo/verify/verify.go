@@ -72,7 +72,6 @@ func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(strin
 			return jobs.ErrNoRepository // A refusal can begin a log, even where one has been lost.
 		}
 		snap.NoteScan()
-		defer j.LendForWalk(snap)()
 		checker := &verifier{Job: j, snap: snap, forks: s.Forks, checked: map[string]bool{}, readLFS: map[wal.LFSKey]bool{}, livesOn: undeletedIn(snap.State)}
 		err := checker.verify(ctx)
 		v = checker.found
@@ -305,7 +304,7 @@ func (v *verifier) verifyPacks(ctx context.Context) error {
 		v.found.Objects += f.Len()
 		v.noteEmptyDeltas(packs[i], f)
 	}
-	return v.InParallelWithin(ctx, v.BytesAtOnce(1), sizes, func(ctx context.Context, n int) (err error) {
+	return v.InParallelWithin(ctx, v.BytesAtOnce(), sizes, func(ctx context.Context, n int) (err error) {
 		i, bases := n/2, v.NewSpace()
 		defer bases.Close()
 		if n%2 == 0 {
@@ -405,7 +404,7 @@ func (v *verifier) verifyDerived(ctx context.Context) error {
 		v.found.Files++
 		v.found.Bytes += d.Link.Size
 	}
-	return v.InParallelWithin(ctx, v.BytesAtOnce(1), sizes, func(ctx context.Context, i int) error {
+	return v.InParallelWithin(ctx, v.BytesAtOnce(), sizes, func(ctx context.Context, i int) error {
 		d := v.snap.Derived[i]
 		v.Progressf("Checking %s", d.Link.Key)
 		err := derive.IsRight(ctx, v.Job, v.snap, d)

@@ -9,11 +9,9 @@ import (
 	"testing/synctest"
 
 	"kedge.dev/kedge/internal/base/knownbug"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -60,18 +58,18 @@ func treeOver(entries []*object, base *object) *object {
 	return tree
 }
 
-// The loan takes about two of the packs, as the real one does of full ones.
-func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
+// The cache takes about two of the packs, as a real one does of full ones.
+func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheCache(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
 		tip := w.pushImported(6, 1000)
 		for _, step := range []struct {
-			name     string
-			maxTimes float64
-			work     func(*server)
+			name       string
+			cacheBytes int64
+			maxTimes   float64
+			work       func(*server)
 		}{
-			{"a scan with a small loan", 1.3, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
-				defer j.LendAmong(4 << 20)()
+			{"a scan with a smaller cache", 4 << 20, 1.3, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
 				for _, f := range must(snap.Files(ctx, snap.Packs)) {
 					must(0, f.Open(ctx))
 					for at := int64(0); at < f.Size()-f.IndexBytes(); at += pack.BlockBytes {
@@ -81,17 +79,16 @@ func TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan(t *testing.T) {
 				}
 				return nil
 			})},
-			{"marking", 8, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+			{"marking", 16 << 20, 8, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
 				_, err := collector{job: j}.survey(ctx, snap, 0, snap.Position)
 				return err
 			})},
-			{"verify", 12, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},
-			{"the graph", 12, inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
+			{"verify", 16 << 20, 12, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},
+			{"the graph", 16 << 20, 12, inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
 				return j.addMissingGraphs(ctx, true)
 			})},
 		} {
-			times := w.readings(func(s *server) {
-				s.jobs.LoanBytes = 16 << 20
+			times := w.readings(step.cacheBytes, func(s *server) {
 				s.jobs.MemoryBytes = 64 << 20
 				s.jobs.Processors = 8
 				s.stagedPackBytes = 16 << 20
@@ -111,29 +108,9 @@ func TestGraphReadsInProportionToPacksWhoseChainsReachFar(t *testing.T) {
 	var times float64
 	inWorld(t, func(w *world) {
 		w.pushImported(12, 1000)
-		times = w.readings(inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
-			j.LoanBytes = 16 << 20
+		times = w.readings(16<<20, inOneStep(func(ctx context.Context, j *job, _ *replica.Snapshot) error {
 			return j.addMissingGraphs(ctx, true)
 		}))
 	})
 	knownbug.ShowsIf(t, "gc-outgrows-its-loan", times > 8, fmt.Sprintf("the graph read the packs %.1f times over", times))
-}
-
-func TestMergesAreNoLargerThanTheDiskCanWalk(t *testing.T) {
-	t.Parallel()
-	inWorld(t, func(w *world) {
-		w.start().push("main", git.ID{}, adding(blob(1, 100)))
-		s, _ := w.startCold()
-		s.jobs.LoanBytes = maxPackBytes * 3 / 4
-		inOneStep(func(_ context.Context, j *job, snap *replica.Snapshot) error {
-			var packs []*wal.Pack
-			for range 32 {
-				packs = append(packs, &wal.Pack{Link: bucket.Link{Key: j.Repo.NewKey(0, wal.KindPack), Size: maxPackBytes / 32}})
-			}
-			if size := sum(sizes(planQuietMerges(snap.State, packs, true, merger{j}.quietMergeBytes())[0].inputs)); size > s.jobs.LoanBytes/2 {
-				t.Errorf("a merge has %d bytes; want at most half of the loan", size)
-			}
-			return nil
-		})(s)
-	})
 }

@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -12,26 +11,11 @@ import (
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/replica"
 )
 
-// LendForWalk makes room for the blocks of a step that reads trees from all over a snapshot, until end is called.
-// Such a step works on a few packs at a time, so the room does not grow with the repository. It goes
-// to and fro in a whole pack, which can have a gigabyte, and in the one before, which has that pack's bases.
-func (j *Job) LendForWalk(snap *replica.Snapshot) (end func()) { return j.LendAmong(snap.Bytes()) }
-
-// LendAmong is LendForWalk for packs of so many bytes in all.
-func (j *Job) LendAmong(storedBytes int64) (end func()) {
-	return j.Replica.LendDisk(min(storedBytes, j.loanBytes()))
-}
-
-func (j *Job) loanBytes() int64 { return cmp.Or(j.LoanBytes, maxLoanBytes) }
-
-// BytesAtOnce returns how much of the packs a step with so many loans may walk at a time. The other
-// half of its room is for their bases. Beyond that, each reader would evict what the others are about to need.
-func (j *Job) BytesAtOnce(loans int) int64 {
-	return max(j.Replica.RoomWith(int64(loans)*j.loanBytes())/2, 1)
-}
+// BytesAtOnce returns how much of the packs a step may walk at a time. The other half of the cache's
+// room is for their bases. Beyond that, each reader would evict what the others are about to need.
+func (j *Job) BytesAtOnce() int64 { return max(j.Replicas.Config().Cache.Room()/2, 1) }
 
 // WithBases returns source, for work that rebuilds the deltas of a run of its packs: those of one type, or of all if that is zero.
 // If the packs before the run outgrow the room, the result has a copy of the bases in space. See [pack.Bases].
@@ -41,7 +25,7 @@ func (j *Job) WithBases(ctx context.Context, space *scratch.Space, source *pack.
 	if len(run) == 0 {
 		return source
 	}
-	files, roomBytes := source.Files(), j.BytesAtOnce(1)
+	files, roomBytes := source.Files(), j.BytesAtOnce()
 	if walkedBytesOf(run) < roomBytes/minRunShare || walkedBytesOf(files[:max(slices.Index(files, run[0]), 0)]) <= roomBytes {
 		return source
 	}
