@@ -3,11 +3,14 @@ package paths_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/checked"
@@ -19,7 +22,7 @@ import (
 func write(t *testing.T, objects *pack.Set, tip git.ID, known paths.Filters) []byte {
 	var out bytes.Buffer
 	commits, err := paths.Filters{}.Lacking(t.Context(), objects, tip, 1000)
-	if err := cmp.Or(err, paths.Write(t.Context(), &out, objects, commits, known)); err != nil {
+	if err := cmp.Or(err, paths.Write(t.Context(), &out, objects, commits, known, paths.Lanes{})); err != nil {
 		t.Fatal(err)
 	}
 	return out.Bytes()
@@ -114,5 +117,27 @@ func TestVerdictsNeedNoTrees(t *testing.T) {
 				t.Errorf("%s: stopped at %s with verdict %d and the error %v; want %s and %d", path, id, got, err, at, want)
 			}
 		}
+	}
+}
+
+func TestLanesWriteWhatOneDoes(t *testing.T) {
+	r := gittest.New(t)
+	r.Grow(1, 30, 1700)
+	objects := r.Set()
+	older := paths.Filters{paths.Open(write(t, objects, r.ID("main~1200"), nil), nil, nil)}
+	commits, err := paths.Filters{}.Lacking(t.Context(), objects, r.ID("main"), 2000)
+	var runs int
+	lanes := paths.Lanes{Count: 2, InParallel: func(ctx context.Context, n int, work func(context.Context, int) error) error {
+		var group errgroup.Group
+		for i := range n {
+			runs++
+			group.Go(func() error { return work(ctx, i) })
+		}
+		return group.Wait()
+	}}
+	var one, two bytes.Buffer
+	err = errors.Join(err, paths.Write(t.Context(), &one, objects, commits, nil, paths.Lanes{}), paths.Write(t.Context(), &two, objects, commits, older, lanes))
+	if err = cmp.Or(err, paths.Check(t.Context(), objects, two.Bytes())); err != nil || runs != 4 || !bytes.Equal(one.Bytes(), two.Bytes()) {
+		t.Errorf("%d runs wrote %d bytes, and one lane %d: %v", runs, two.Len(), one.Len(), err)
 	}
 }

@@ -81,16 +81,56 @@ func parentOf(c git.Commit, n int) git.ID {
 	return c.Parents[n]
 }
 
+// Lanes says how many runs of commits are compared side by side, and by what. Its zero value is one.
+type Lanes struct {
+	Count      int
+	InParallel func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
+}
+
+// A lane takes runCommits in a row, whose trees rest on each other. The changes of maxLanes runs wait in memory.
+const (
+	runCommits = 512
+	maxLanes   = 8
+)
+
 // Write writes the file of some distinct commits. It compares trees only for those that known lacks.
-func Write(ctx context.Context, out io.Writer, objects *pack.Set, commits []Commit, known Filters) error {
-	rereads := pack.NewRereads(objects)
-	return write(ctx, out, commits, func(row int) ([]change, error) {
-		if f, at := known.find(commits[row].ID); f != nil {
-			if changes := f.decode(at); f.r.Err == nil {
-				return changes, nil
+func Write(ctx context.Context, out io.Writer, objects *pack.Set, commits []Commit, known Filters, lanes Lanes) error {
+	rereads := make([]*pack.Rereads, min(max(lanes.Count, 1), maxLanes))
+	for i := range rereads {
+		rereads[i] = pack.NewRereads(objects)
+	}
+	batch := make([][]change, min(len(rereads)*runCommits, len(commits)))
+	compare := func(first int) error {
+		some := commits[first:min(first+len(batch), len(commits))]
+		for i, c := range some {
+			batch[i] = nil
+			if f, at := known.find(c.ID); f != nil {
+				if changes := f.decode(at); f.r.Err == nil {
+					batch[i] = append([]change{}, changes...) // It is not nil.
+				}
 			}
 		}
-		return changesOf(objects, commits[row].ID, rereads)
+		run := func(ctx context.Context, objects *pack.Set, lane int) (err error) {
+			for i := lane * runCommits; i < min((lane+1)*runCommits, len(some)) && err == nil; i++ {
+				if batch[i] == nil {
+					batch[i], err = changesOf(objects, some[i].ID, rereads[lane])
+				}
+				err = cmp.Or(err, cost.Check(ctx))
+			}
+			return err
+		}
+		if len(some) <= runCommits {
+			return run(ctx, objects, 0)
+		}
+		return lanes.InParallel(ctx, (len(some)+runCommits-1)/runCommits, func(ctx context.Context, lane int) error {
+			return run(ctx, objects.Metered(cost.Of(ctx)), lane)
+		})
+	}
+	return write(ctx, out, commits, func(row int) (_ []change, err error) {
+		if row%len(batch) == 0 {
+			err = compare(row)
+		}
+		return batch[row%len(batch)], err
 	})
 }
 

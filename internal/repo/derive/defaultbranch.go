@@ -144,7 +144,8 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 		}
 	}
 	return r.replace(ctx, old[keep:], func(w io.Writer) (wal.Derived, error) {
-		return wal.Derived{Kind: wal.KindPaths, Note: tipNote{tip.ID, uint32(len(commits))}.encode()}, paths.Write(ctx, w, objects, commits, files[keep:])
+		err := paths.Write(ctx, w, objects, commits, files[keep:], paths.Lanes{Count: r.Width(), InParallel: r.InParallel})
+		return wal.Derived{Kind: wal.KindPaths, Note: tipNote{tip.ID, uint32(len(commits))}.encode()}, err
 	})
 }
 

@@ -64,7 +64,7 @@ func TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd(t *testing.T) {
 				"the graph": func() error {
 					return packer.WriteGraph(ctx, io.Discard, packer.GraphSpec{Pack: objects.Files()[0], Objects: objects})
 				},
-				"the filters": func() error { return paths.Write(ctx, io.Discard, objects, lacking, nil) },
+				"the filters": func() error { return paths.Write(ctx, io.Discard, objects, lacking, nil, paths.Lanes{}) },
 				"a clone":     func() error { return upload.WritePack(ctx, io.Discard, objects, nil, []git.ID{main}) },
 			} {
 				readBytes = 0
