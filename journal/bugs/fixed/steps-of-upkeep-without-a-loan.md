@@ -9,7 +9,7 @@
   And a block that the end of one loan had just evicted was taken for thrashing, and kept in memory, though the next loan had room for it on the disk.
 - **Fix:** A merge keeps its loan to its end, and each of those steps has one. A block overflows into memory only if the disk has no room.
   This does not make [a whole `gc` read in proportion at any size](../open/gc-outgrows-its-loan.md).
-- **Test:** `TestStepsOfUpkeepReadEachPackAFewTimesOnASmallCache` and `TestGCReadsInProportionToARepositoryThatFitsItsLoan` in `maintain`. The first has a cache of only a block or two, which exaggerates the gain.
+- **Test:** `TestGCReadsInProportionToWhatFitsTheCache` in `maintain`. The test of each step went with [the loans](../../decisions/fitting-the-machine.md). It had a cache of only a block or two, which exaggerates the gain.
 
   | times that the packs were read | before | after |
   |---|--:|--:|

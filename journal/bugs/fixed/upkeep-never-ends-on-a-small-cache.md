@@ -7,5 +7,5 @@
 - **Cause:** A repack's temporary files took all the cache's room from the blocks that it was searching. The small packs of an import were each read whole for one object, and their indexes pinned the disk. Each merge also checked every later pack.
 - **Fix:** A search borrows room for twice its inputs, and a walk 2 GiB, beyond the cache's limit. A small pack is read whole only if it and the later ones fit. A merge checks a bounded part of the later packs.
   In one run on that set-up, as separate processes, `gc` ended after 240 s and had read 905 MB. [At 6.2 GB](../../measurements/small-cache.md) it ended too.
-- **Test:** `TestGCOnASmallCacheReadsInProportionAndStillSearches` and `TestOneObjectCostsNoWholePackOfThoseThatOutgrowTheCache` in `maintain`.
+- **Test:** `TestGCOnAColdCacheReadsInProportionAndStillSearches` and `TestOneObjectCostsNoWholePackOfThoseThatOutgrowTheCache` in `maintain`.
 - **Cost:** During a repack, blocks can exceed `--cache-limit`, by up to a quarter of the disk's free space.

@@ -22,7 +22,7 @@
   This does not make [every `gc` read in proportion](../open/gc-outgrows-its-loan.md).
 - **Tried, and undone:** Marking the trees of a few hundred commits at a time, so that the cache of bodies would have each base. It cut marking from 2,250 MB to 730 on the generated history.
   But where every folder changes equally often, it read three times what the old order had.
-- **Test:** `TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheLoan` and `TestMergesAreNoLargerThanTheDiskCanWalk` in `maintain`. The walk that merges shared went with [the search in large merges](../../decisions/segments.md).
+- **Test:** `TestStepsOfUpkeepReadInProportionToPacksThatOutgrowTheCache` and `TestMergeBesideRequestsLeavesThemMostOfTheCache` in `maintain`. The walk that merges shared went with [the search in large merges](../../decisions/segments.md).
   No test counts the sorting of refs by itself. The first has six packs of 6 MB, and a loan of 16 MiB:
 
   | times that the packs were read | before | after |
