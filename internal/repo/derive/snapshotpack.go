@@ -62,7 +62,6 @@ func (r deriver) updateSnapshotPack(ctx context.Context) error {
 			return nil
 		}
 	}
-	defer r.LendForWalk(r.snap)()
 	previous := r.snap.SnapshotPack(ctx)
 	keep, due, err := r.planLayer(ctx, objects, tree, previous.First(min(stored, len(previous.Layers))), old)
 	if err = cmp.Or(previous.Err(), err); err != nil {
