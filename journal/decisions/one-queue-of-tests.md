@@ -48,7 +48,7 @@ That is 15.3 minutes of all 32 cores, and 12 minutes are 23,000 seconds. No orde
 | 2feefd31 | Ended by hand after 25 s, since it had been given the wrong temporary folder. It is recorded as failed. |
 | 0e34ce33 | **Failed** in the drill `derived-files`, and was then ended by hand. |
 | edcb9114 | **Failed** in 945 s, in one test under the race detector. |
-| 03a58cd8 | The same code. **Failed** in 925 s, in that test again and in [a drill](../bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md). It was too late to change code, so all the work was reverted again. |
+| 03a58cd8 | The same code. **Failed** in 925 s, in that test again and in [a drill](../bugs/fixed/rollback-before-a-swap-leaves-a-lost-pack.md). It was too late to change code, so all the work was reverted again. |
 
 - A fetch was 32 bytes over [its target](fetch-sizes.md) against Git 2.56. The packer was changed, in a73b1fcc.
 - `TestRepairOfACopyLeavesItsLogsAlone` took two forks to share a pin, and once they had one each. Probably upkeep ran between them. It now repairs each pin through that pin's members.
@@ -65,7 +65,7 @@ The next two runs had three more causes:
 Of the failures of 0f15e645, three tests and the linter had simply not followed a change, or had not been run after it. The others:
 
 - In seed 268435573, a push through a server that had just been cut off took 3.1 s, where 3 are allowed. It waited 350 ms for each of four peers in turn, and a collection then made it stale. The product was changed: once one committer has failed, the next are watched together. Four such peers had cost 1.45 s.
-- `TestForkOnASlowStoreEndsInTime` rested on a tie between two events, and hid [an older bug](../bugs/open/collections-starve-a-slow-fork.md).
+- `TestForkOnASlowStoreEndsInTime` rested on a tie between two events, and hid [an older bug](../bugs/fixed/collections-starve-a-slow-fork.md).
 - `TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd` counted reads by the bytes allocated: 394, or 500 to 507 under the race detector, whose pools drop their values. The bound was 500. It now counts the bytes read. That gives half the figure, so the bound is halved.
 - `TestServersOneRotationStepApartWorkTogether` had been rewritten for [calls inside TLS](peer-calls.md), and now has a fake clock.
 

@@ -18,7 +18,7 @@ It cost a push with a pack of its own an extra swap and a read, about 45 ms, and
 | Look for every record after its swap too. | A small push would wait a read, or be acknowledged before the look. Not built. |
 | **Look once for an uploaded pack, beside the receiver's own read.** | Chosen. A miss holds the repository only if a state that is confirmed afterwards still names the pack. |
 
-After the hold, the receiver uploads the pack again, so that `kedge bucket resume` gives a whole repository. It does so only then, or [behind a stop](../bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md), since otherwise it might replace a purge's empty key.
+After the hold, the receiver uploads the pack again, so that `kedge bucket resume` gives a whole repository. It does so only then, or [behind a stop](../bugs/fixed/rollback-before-a-swap-leaves-a-lost-pack.md), since otherwise it might replace a purge's empty key.
 
 ## What it gains
 

@@ -1,6 +1,6 @@
 # A rollback between an upload and its swap left a lost pack in the log
 
-2027-01-10. **Open.** Class: broken promise.
+2027-01-10. **Fixed.** Class: broken promise.
 
 - **Found by:** The drill `restored-in-mid-push`, in the rehearsal of 03a58cd8. It had passed in the run before, on the same code.
 - **Showed:** A push ended with an unknown outcome, and applied. Its pack was not in the bucket, so a later push, a clone and `gc` of that repository failed, and named the file. Nothing that was acknowledged was lost.

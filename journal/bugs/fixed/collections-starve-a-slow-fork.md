@@ -1,6 +1,6 @@
 # Collections in quick succession starved a fork
 
-2027-01-10. **Open.** Class: broken promise.
+2027-01-10. **Fixed.** Class: broken promise.
 
 - **Found by:** CI. `TestForkOnASlowStoreEndsInTime` failed in about one run of 100.
 - **Showed:** At 1 s a write, with a `gc` of the parent every 3 s, a fork took 16 minutes. So it does in 4f1677b3, before upkeep was redesigned, if the fork begins 1 ms later.
