@@ -409,7 +409,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
-1. [Collections in quick succession starved a fork](bugs/open/collections-starve-a-slow-fork.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
@@ -429,7 +428,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
-1. [A rollback between an upload and its swap left a lost pack in the log](bugs/open/rollback-before-a-swap-leaves-a-lost-pack.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
@@ -946,6 +944,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository with a million distinct tips could not be cloned](bugs/fixed/clone-of-many-tips.md)
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
+1. [Collections in quick succession starved a fork](bugs/fixed/collections-starve-a-slow-fork.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
 1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
@@ -1103,6 +1102,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)
 1. [An answer that has begun is finished though its token has been revoked](bugs/fixed/revoked-answer-is-finished.md)
+1. [A rollback between an upload and its swap left a lost pack in the log](bugs/fixed/rollback-before-a-swap-leaves-a-lost-pack.md)
 1. [`gc` could return while a rollup had a collected object](bugs/fixed/rollup-keeps-swept-records.md)
 1. [An export by root left files in a folder store that its server could not open](bugs/fixed/root-owns-files-in-folder.md)
 1. [A push to unlisted refs did not always work the second time](bugs/fixed/second-try-refused.md)
