@@ -321,9 +321,6 @@ func TestWinnerThatCannotListStillAdopts(t *testing.T) {
 func TestMarkerThatLandsAfterItsOwnSwapIsDeleted(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
-		a.submit(newProposal())
-		time.Sleep(2 * linger)
-		a.peerless.Store(true)
 		var markers atomic.Int64
 		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Op == buckettest.Put && wal.IsMarkerKey(call.Key) {
@@ -332,6 +329,9 @@ func TestMarkerThatLandsAfterItsOwnSwapIsDeleted(t *testing.T) {
 			}
 			return apply()
 		}
+		a.submit(newProposal())
+		time.Sleep(2 * linger)
+		a.peerless.Store(true)
 		a.submit(newProposal())
 		a.submit(newProposal()) // It leads by now.
 		time.Sleep(time.Second)
