@@ -80,8 +80,9 @@ By the medians, SHA-1's loop costs 0.7% more after the first commit and 0.3% les
 The build tag `sha256` gives the existing tests, the simulation, the benchmark and the drills that hash. The lab's own id is an array of either length, so its SHA-1 figures compare with earlier ones.
 That found: `kedge clone` leaving every such clone to Git; 40 zeros for its hook; a mirror's cut-over, and its check of bans, with a cache of the wrong hash; and a log's cursor of over 32 KiB.
 
-CI repeats the tests against Git 2.56, 32 schedules of each kind and the short drills with the tag. A run of the other packages with it failed in seven tests, each for an assumption of its own: a length of 40 digits, a request that named no hash, an old format, or the order of Git's configuration.
-The long drills ran once, on a starved machine. `floods` ran out of time. In `segments` and `brief-outages`, a listing outlasted the 3 s retention window, and the recorder read the push's refusal as a wrong old value. That has nothing to do with the hash, and the recorder now tells the two apart.
+CI repeats the tests against Git 2.56, 32 schedules of each kind and the short drills with the tag. A run of the product's packages with it failed in eight tests, each for an assumption of its own: a length of 40 digits, a request that named no hash, an old format, or the order of Git's configuration.
+`internal/server/api`, the rest of `lab/e2e` and some of the lab's own packages did not finish in that run. One test of LFS failed only with conda-forge's git-lfs.
+The long drills ran once, on a starved machine. `floods` ran out of time. In `segments` and `brief-outages`, a listing outlasted the 3 s retention window, and the recorder read the push's refusal as a wrong old value. That has nothing to do with the hash, and the recorder now tells the two apart. The three then passed, run by themselves.
 
 | what was asked | evidence |
 |---|---|
