@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 // The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
@@ -56,6 +58,41 @@ func TestClientWithNoPositionMakesADeletedBranchAgain(t *testing.T) {
 		refusal = errors.New(answer)
 	}
 	knownbug.ShowsAs(t, "client-without-a-position-is-doubted", refusal, "could be a late copy")
+}
+
+func TestGitMakesADeletedBranchAgainAcrossARestart(t *testing.T) {
+	c := start(t, config{Servers: 1, Flags: []string{"--own-connections"}})
+	s := c.Servers[0]
+	remote := s.Remote("acme/web")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:topic")
+	r.Git("push", remote, ":topic")
+	r.Commit(files{"f": "2"})
+	pushAcrossRestart := func(options ...string) error {
+		listed := filepath.Join(t.TempDir(), "listed")
+		hook := writeHook(t, "pre-push", fmt.Sprintf("touch '%s'; while [ -e '%[1]s' ]; do sleep 0.05; done", listed))
+		ended := make(chan error, 1)
+		go func() {
+			_, err := r.Try(nil, append([]string{"-c", "core.hooksPath=" + hook, "push", remote, "main:topic"}, options...)...)
+			ended <- err
+		}()
+		testcluster.Eventually(t, "Git has its listing", func() bool {
+			_, err := os.Stat(listed)
+			return err == nil
+		})
+		s.Stop()
+		s.Start()
+		return errors.Join(os.Remove(listed), <-ended)
+	}
+	refusal := pushAcrossRestart()
+	if advice := regexp.MustCompile(`kedge-since=[-\w]+`).FindString(fmt.Sprint(refusal)); refusal != nil {
+		checkRef(t, r, remote, "refs/heads/topic", "")
+		if err := pushAcrossRestart("-o", advice); err != nil {
+			t.Fatalf("the refusal's advice fails: %v; the refusal was: %v", err, refusal)
+		}
+	}
+	checkRef(t, r, remote, "refs/heads/topic", "main")
+	knownbug.ShowsAs(t, "git-loses-its-position", refusal, "could be a late copy")
 }
 
 func TestFetchSendsNoSmallCopyAgainFromAmongLargeTrees(t *testing.T) {

@@ -14,4 +14,4 @@
   - Redirect only a listing that is at risk. Git keeps a redirect only from its first request, which has no token, so that would tell strangers of deletions.
   - Answer the POST with 307, as libraries are. Git follows no redirect of a POST. After a 401 it erases the stored token.
   - Bind the POST to its connection's TLS handshake, or to the probe before a long body. Both are exact, but the first needs a warm replica and TLS on the server, and the second a push of over 1 MiB.
-- **Test:** None yet.
+- **Test:** `TestGitMakesADeletedBranchAgainAcrossARestart` is expected to fail. It also shows that nothing changes, and that the refusal's advice works across another restart.
