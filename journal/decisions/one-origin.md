@@ -17,4 +17,4 @@ The plan had a flag, `Exact`, in place of the kind. That is too little. A positi
 ## What is left
 
 Five of the eight are still there, and all follow from the origin or the arrival: `door.since`, a push's `Since` and `Arrived`, and the two in the log's format.
-The log's cannot go without a new format. The others bind a request when it *arrives*, which takes a read and so cannot be known to a transport. The estimate was 500 lines fewer, and there are about as many as before.
+The log's cannot go without a new format. The others bind a request when it *arrives*, which takes a read and so cannot be known to a transport. The estimate was 500 lines fewer, and there are 45 more.
