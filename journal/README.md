@@ -60,6 +60,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Five thousand pushes a second](decisions/five-thousand.md)
 1. [Writing a push's record before the push is submitted](decisions/foretelling.md) (replaced)
 1. [Format 5 reads format 4 in place, and later formats wait for a level](decisions/format-level.md)
+1. [A cold clone learns its hash with no read](decisions/hash-of-a-cold-clone.md)
 1. [An imported log skips the positions of the old one](decisions/imported-positions.md)
 1. [Landing: the server merges, many changes to one entry](decisions/landing.md)
 1. [Deleted names are forgotten by age, never to make room](decisions/large-deletions.md)
@@ -220,6 +221,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror's pass is a plan that is judged whole](decisions/mirror-plan.md)
 1. [A token can lack the right to create repositories](decisions/no-create.md)
 1. [One meaning for a prefix](decisions/one-meaning-for-a-prefix.md)
+1. [One value says when a request began](decisions/one-origin.md)
 1. [Forks share pins, which shrink in place](decisions/pins.md)
 1. [Public keys, and one file that tells a wrong secret](decisions/public-keys.md)
 1. [Links never lead to plain HTTP by a guess](decisions/public-url.md)
@@ -270,6 +272,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The fleet, before format 4](measurements/fleet.md)
 1. [The loop and forks, timed in turn with format 4, on a starved host and a quiet one](measurements/loop-after-pins.md)
 1. [The loop of format 9, beside the last release](measurements/loop-of-format-9.md)
+1. [Where the loop's last milliseconds and cores are](measurements/loop-traced.md)
 1. [Thousands of pushes a second, on separate machines](measurements/rates.md)
 1. [Where the slow loops' time goes, and one place that hedges](measurements/slow-loops.md)
 
