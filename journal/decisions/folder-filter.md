@@ -38,3 +38,53 @@ It deleted the client's own test of a path against the folders: package `cone` d
 - That a push needs no other trees. In a shallow clone, Git walks the whole tree of each commit that both sides have, except the parent. So a push after a fetch brings all trees, once.
   Sending the earlier versions of changed trees would not help, since it walks their unchanged neighbours too.
 - That LFS would leave the index alone. Its `post-checkout` hook runs `git ls-files --others`, which brings all trees, with 3.3 and with 3.7.
+
+## Measured
+
+The trees are `kedge-lab load --shape real --files N --commits 300 --refs 0 --seed 7`, after `kedge repo gc`. A million files take 1.0 GiB. Before each clone, about once a second, a commit changed three files anywhere and one in the folder.
+One warm server and the client each had 8 cores of a quiet machine, with Git 2.56, loopback and no TLS. Files went to a tmpfs. The build was 7102c1aa, which reads the snapshot pack by blocks.
+Each cell has three rounds in turn. A round is the median of three clones, two on the disk, or one for the small folders. CPU is the whole server's while the client ran.
+
+| files: tree; folder | client | seconds | server CPU, ms | MB |
+|---|---|---|---|--:|
+| 1,000,000; 9,638 | `kedge clone` | 0.28, 0.25, 0.27 | 30, 28, 32 | 11.30 |
+| 100,000; 10,566 | `kedge clone` | 0.29, 0.27, 0.28 | 30, 29, 30 | 11.31 |
+| 1,000,000; 9,638 | Git | **1.03,** 0.89, 0.93 | **48,** 38, 38 | 11.30 |
+| 100,000; 10,566 | Git | **1.02,** 0.95, 0.98 | **48, 41, 42** | 11.32 |
+| 1,000,000; 1,000 | `kedge clone` | 0.19, 0.16, 0.14 | 29, 13, 10 | 2.14 |
+| 100,000; 1,000 | `kedge clone` | 0.17, 0.16, 0.16 | 13, 10, 14 | 1.87 |
+| 1,000,000; 9,638, on a disk | `kedge clone` | 0.38, 0.33, 0.34 | 35, 31, 33 | 11.30 |
+| the same | Git | **1.28, 1.05, 1.22** | **741, 595, 1,249** | 11.30 |
+
+The last row's CPU came at the same point of each round, some 40 commits in. It is probably the renewal of the snapshot pack, but was not traced.
+
+**Each change by itself,** for the million files on four busy cores, with no snapshot pack, as the median of five:
+
+| | seconds | server CPU, ms | MB |
+|---|--:|--:|--:|
+| Git with `blob:none` and a sparse index | 2.77 | 927 | 52.8 |
+| Git with the filter | 0.94 | 91 | 11.3 |
+| `kedge clone` with the filter | 0.48 | 72 | 11.3 |
+
+Afterwards, `git status` made no request. A fetch and checkout of the next commit made 4, for 50 to 70 KB. `git ls-files` made 3, for 42.9 MB, and took 3.4 to 4.9 s, of which 2 are Git's own. After another fetch it made none.
+The tree of 100,000 files had the same counts, with 4.3 MB.
+
+| target | result |
+|---|---|
+| `kedge clone` in 0.5 s | Met. |
+| Git in 1 s | Met in two rounds of three on a tmpfs, and missed on a disk. The same pack takes `kedge clone` under a third as long, so the limit is the client. `checkout.workers=0` was not tried. |
+| 1.3 times the folder's own bytes | Met for 1%: 1.20 times its 9.40 MB from `git pack-objects`, and 1.10 in the smaller tree. The rim and the files above cost about 1 MB, so a folder of 1,000 files gets 2.1 times. |
+| 40 ms of the server's CPU | Met for `kedge clone`. For Git it is at the limit; the difference was not traced. In a profile, the largest parts were the pack's checksum, writing it, and checking the snapshot pack's blocks. |
+| Under 10 requests afterwards | Met. |
+| No growth with the rest of the tree | Met for time and CPU. Bytes grow only with the width of the folders above. |
+| Whole clones no slower | Not settled. The paired runs failed, since the earlier draft hung on the new snapshot pack. On four busy cores, 100,000 files took 3.15 and 3.08 s before, and 3.16 after; the server's CPU was 204 and 197 ms, and then 230. That build had the new reader too. |
+
+## Checked
+
+On the trees of Git, Django and Go, with Git 2.39 and 2.56, 18 clones of random folders had the same files, modes and sparse index as Git's from its own server. So they did after a fetch, and after a folder was added.
+In 120 random histories with merges, moves and reverts, and five random fetches each, `git ls-files` never fetched more than once. Neither check is kept. The parser was fuzzed 920,000 times.
+
+## Left
+
+- A clone with no refs, as from `--revision`, names no haves. Each fetch then gets the folders again. Its shallow commits could serve, but `--refetch` looks the same.
+- Adding a folder costs all trees, since Git expands its whole index for that.
