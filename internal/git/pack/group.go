@@ -130,6 +130,15 @@ func (g *group) find(ctx context.Context, id *git.ID, suits criterion, o *Object
 	return false, nil
 }
 
+func (g *group) placeOf(o *Object) (place int, ok bool) {
+	for i := g.home(groupHash(&o.ID)); g.slots[i] != 0; i = g.after(i) {
+		if m := g.files[uint32(g.slots[i])>>keyRowBits]; m.File == o.File {
+			return m.place, true
+		}
+	}
+	return 0, false
+}
+
 // oldest returns the first file that holds id, and its form there.
 func (g *group) oldest(ctx context.Context, id *git.ID, o *Object) (first member, err error) {
 	var form Object

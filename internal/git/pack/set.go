@@ -68,6 +68,20 @@ func (s *Set) Backward(yield func(*File) bool) {
 	}
 }
 
+// PlaceOf returns where Files has an object's pack. Its time does not grow with the number of small packs.
+func (s *Set) PlaceOf(o Object) (place int, ok bool) {
+	for _, g := range s.finder.groups {
+		if place, ok := g.placeOf(&o); ok {
+			return place, true
+		}
+	}
+	members := s.finder.shelf.members
+	if i := slices.IndexFunc(members, func(m member) bool { return m.File == o.File }); i >= 0 {
+		return members[i].place, true
+	}
+	return 0, false
+}
+
 // Len returns the number of stored forms in those of Files that are open, or have prefixes.
 func (s *Set) Len() int {
 	forms := s.finder.groupedForms

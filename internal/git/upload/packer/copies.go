@@ -2,6 +2,7 @@ package packer
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -30,8 +31,9 @@ type copySearch struct {
 	trees idList
 	// farRoots join trees only once that has been gone through, so that however many they are, they take nothing from the nearer ones.
 	farRoots []git.ID
-	// later has the packs after the last root's. Every prefix of packs is closed, so what they bring is under no root.
-	later map[*pack.File]bool
+	// lastRoot is the place of the last pack that has a root, and places has those of the packs that have been met.
+	lastRoot int
+	places   map[*pack.File]int
 	// blobs is those that may be under a root, and sizes about what each would take to send, until it is found.
 	blobs idList
 	sizes []int64
@@ -40,11 +42,10 @@ type copySearch struct {
 }
 
 func (j *job) newCopySearch(roots, farRoots []git.ID) (*copySearch, error) {
-	s := &copySearch{job: j, farRoots: farRoots, later: map[*pack.File]bool{}}
+	s := &copySearch{job: j, farRoots: farRoots, places: map[*pack.File]int{}}
 	for _, id := range roots {
 		s.trees.add(id)
 	}
-	hasRoot := map[*pack.File]bool{}
 	for _, id := range slices.Concat(roots, farRoots) {
 		root, err := j.Objects.Get(id)
 		if err == nil {
@@ -53,26 +54,28 @@ func (j *job) newCopySearch(roots, farRoots []git.ID) (*copySearch, error) {
 		if err != nil {
 			return nil, err
 		}
-		hasRoot[root.File] = true
-	}
-	unmet := len(hasRoot)
-	for f := range j.Objects.Backward {
-		if hasRoot[f] {
-			unmet--
-		} else if unmet == len(hasRoot) {
-			s.later[f] = true
+		place, isListed := s.Objects.PlaceOf(root)
+		if !isListed { // It was found in a preferred pack.
+			place = math.MaxInt
 		}
-		if unmet == 0 {
-			return s, nil
-		}
+		s.lastRoot = max(s.lastRoot, place)
 	}
-	clear(s.later) // A root was found in a preferred pack, which has no place in the list.
 	return s, nil
+}
+
+// isLater reports whether an object's pack follows those of all the roots. Every prefix of packs is closed, so what it brings is under no root.
+func (s *copySearch) isLater(o pack.Object) bool {
+	place, isKnown := s.places[o.File]
+	if !isKnown {
+		place, _ = s.Objects.PlaceOf(o)
+		s.places[o.File] = place
+	}
+	return place > s.lastRoot
 }
 
 // consider notes an object that is to be sent. IsKnown reports whether a delta's base is sent too, or is on the client.
 func (s *copySearch) consider(o pack.Object, isKnown func(pack.Entry) (bool, error)) error {
-	if o.Type != git.TypeBlob || s.later[o.File] || len(s.sizes) == maxPlanChanges {
+	if o.Type != git.TypeBlob || s.isLater(o) || len(s.sizes) == maxPlanChanges {
 		return s.step(0)
 	}
 	size := o.Length
@@ -222,7 +225,7 @@ func (p *bitmapPlanner) dropCopies() error {
 	}
 	for at := range p.send.All() {
 		o, err := p.places.At(at)
-		if err == nil && (s.later[o.File] || len(s.sizes) == maxPlanChanges) {
+		if err == nil && (s.isLater(o) || len(s.sizes) == maxPlanChanges) {
 			break
 		}
 		if err == nil {
