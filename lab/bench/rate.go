@@ -83,6 +83,24 @@ func (r *run) ratePush(ctx context.Context, due time.Time, random *rand.Rand) {
 	}
 }
 
+// followerGap is well within the time after which a server that nobody uses stops following.
+const followerGap = 3 * time.Second
+
+// keepFollowing lists one agent's refs now and then on each server that is only to follow.
+func (r *run) keepFollowing(ctx context.Context) {
+	for at := r.start; r.load.Followers > 0 && at.Before(r.end) && sleepUntil(ctx, at); at = at.Add(followerGap) {
+		for server := r.servers.firstFollower; server < len(r.Cluster.Servers); server++ {
+			r.work.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, r.load.Timeout)
+				defer cancel()
+				s := r.remote(server, r.branches.all[0].view).Open(ctx)
+				defer r.generator.close(s)
+				r.blame("a follower's listing", s.ListForPush(client.Find("", new(wire.ID))))
+			})
+		}
+	}
+}
+
 // sendChange returns the branch's next commit, if that is known, even with an error.
 func (r *run) sendChange(ctx context.Context, random *rand.Rand, server int, b *branch) (*gen.Commit, error) {
 	rate := r.load.Rate
@@ -158,6 +176,13 @@ func PrintRate(w io.Writer, r *report.Result) {
 			float64(r.Finished[report.Sparse])/r.Seconds, sparse.Millis(0.5), sparse.Millis(0.99), sparse.Failed)
 	}
 	fmt.Fprintf(w, "cores_by_server=%.1f\n", r.CoresByServer)
+	if r.Followers > 0 && r.Followers <= len(r.CoresByServer) {
+		var micros []float64
+		for _, cores := range r.CoresByServer[len(r.CoresByServer)-r.Followers:] {
+			micros = append(micros, cores*r.Seconds*1e6/accepted)
+		}
+		fmt.Fprintf(w, "follower_us_per_push=%.1f\n", micros)
+	}
 	fmt.Fprintf(w, "offered_per_s=%.0f accepted_per_s=%.0f p50_ms=%.0f p99_ms=%.0f loop_p99_ms=%.0f failed=%d failed_fetches=%d unknown=%d wrong=%d "+
 		"packs=%.0f push_bytes=%.0f server_cores=%.2f server_us_per_push=%.0f generator_cores=%.2f lag_p99_ms=%.0f "+
 		"slow_downs=%d peak_heap_mb=%.0f redirected=%t\n",

@@ -102,6 +102,9 @@ func (r *run) launch(ctx context.Context) {
 	}
 	r.work.Go(func() { r.meterServers(ctx, r.Cluster) })
 	r.work.Go(func() { r.moveMain(ctx) })
+	if r.load.Rate != nil {
+		r.work.Go(func() { r.keepFollowing(ctx) })
+	}
 	r.stream(ctx, whole, r.load.latePushes(), r.pushLate)
 }
 

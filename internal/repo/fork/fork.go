@@ -273,7 +273,9 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	if len(slices.DeleteFunc(slices.Clone(snap.Descent.Ancestors), isOnlyAName)) >= wal.MaxAncestors {
 		return nil, ErrTooManyAncestors
 	}
-	if !f.checkpointed && !f.DefaultBranchOnly && snap.Refs.Changes() > fewChanges+changesPerEntry*int(snap.Position-snap.Base) {
+	skipsCheckpoint := snap.IsFast() && snap.Head.Index.Checkpoint.Position > snap.Base
+	hasManyChanges := skipsCheckpoint || snap.Refs.Changes() > fewChanges+changesPerEntry*int(snap.Position-snap.Base)
+	if !f.checkpointed && !f.DefaultBranchOnly && hasManyChanges {
 		f.checkpointed = true
 		return nil, cmp.Or(f.checkpointParent(ctx, snap), errOvertaken)
 	}
