@@ -131,9 +131,9 @@ type operation interface {
 	apply(s *State, e *Entry) (Verdict, error)
 }
 
-// operations returns those that are set.
-func (e *Entry) operations() []operation {
-	return slices.Concat(
+// operation returns the one that is set, or nil if there are none or several. Every replica asks twice for each entry, so it allocates nothing.
+func (e *Entry) operation() (only operation) {
+	all := [...]operation{
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
 		ifSet(e.Repack), ifSet(e.Seal), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban), ifSet(e.ForgetDropped),
@@ -141,17 +141,26 @@ func (e *Entry) operations() []operation {
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),
 		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
-	)
+	}
+	for _, op := range &all {
+		if op != nil && only != nil {
+			return nil
+		}
+		if op != nil {
+			only = op
+		}
+	}
+	return only
 }
 
 func ifSet[T any, P interface {
 	*T
 	operation
-}](op P) []operation {
+}](op P) operation {
 	if op == nil {
 		return nil
 	}
-	return []operation{op}
+	return op
 }
 
 // ChangesRefs reports whether the entry would give refs values that rest on stored objects.
@@ -219,7 +228,7 @@ func (e *Entry) addsHooksOrExpiry() bool {
 
 func (e *Entry) validate() error {
 	switch {
-	case len(e.operations()) != 1:
+	case e.operation() == nil:
 		return errors.New("an entry must have one operation")
 	case len(e.Inline) > MaxInlinePackBytes:
 		return errors.New("inline pack is too large")

@@ -40,7 +40,7 @@ func TestLateEntryNeverActsOnALaterRepository(t *testing.T) {
 			v := must(s.Apply(late))
 			before.Generation = s.Generation
 			if v.Code == Accepted || !reflect.DeepEqual(before.Facts, s.Facts) {
-				t.Errorf("%T: %v, and the facts went from %+v to %+v", late.operations()[0], v.Code, before.Facts, s.Facts)
+				t.Errorf("%T: %v, and the facts went from %+v to %+v", late.operation(), v.Code, before.Facts, s.Facts)
 			}
 		}
 	}

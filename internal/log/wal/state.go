@@ -123,7 +123,7 @@ func (s *State) judge(e *Entry) (Verdict, error) {
 	case s.Log.Deleted <= e.Since && s.Restores.Last > e.Since && !e.outlastsDeletion():
 		return verdict(Stale)
 	case s.Log.Deleted <= e.Since || e.outlastsDeletion():
-		return e.operations()[0].apply(s, e)
+		return e.operation().apply(s, e)
 	case e.Push != nil:
 		return verdict(Stale) // Only its receiver knows if the push came after the deletion.
 	case e.Create != nil || e.Fork != nil:
