@@ -34,8 +34,8 @@ func (s *server) shareCache() {
 	case sure >= s.Limits.PackBytes:
 	case s.cache.Capacity() == s.CacheBytes:
 		s.Log.Warn("--max-push-bytes allows pushes that --cache-limit may have no room for; those will be refused", "sure_bytes", sure)
-	default:
-		s.Log.Warn("--max-push-bytes allows pushes that the cache's disk may have no room for; those will be refused", "sure_bytes", sure)
+	default: // That is so on most disks, and no flag is wrong.
+		s.Log.Info("the cache's disk bounds a push before --max-push-bytes does", "sure_bytes", sure)
 	}
 }
 
