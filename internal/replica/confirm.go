@@ -13,6 +13,9 @@ import (
 const (
 	// RecentAge is the greatest age of a head that [Replica.RecentHead] returns.
 	RecentAge = time.Second
+	// For stayConfirmedTime after a request that needed such a head, a busy log's index is read whenever the last read is reconfirmAge old.
+	stayConfirmedTime = 5 * time.Second
+	reconfirmAge      = RecentAge * 3 / 4
 	// Only a busy log gets sharedReplayPositions ahead of its checkpoint.
 	sharedReplayPositions = 128
 )
@@ -126,10 +129,19 @@ func (r *Replica) RecentHead(ctx context.Context) (commit.Head, error) {
 // LatelyConfirmedHead returns a head that has every change that is older than [RecentAge]. It is for
 // an answer, which nothing will judge again. RecentHead also trusts slow reads and news, which can be older.
 func (r *Replica) LatelyConfirmedHead(ctx context.Context) (commit.Head, error) {
+	r.log.latelyAsked.Store(new(time.Now()))
 	if r.log.index.SinceConfirmed() < RecentAge {
 		return r.log.Latest(), nil
 	}
 	return r.ConfirmHead(ctx)
+}
+
+// stayConfirmed is called on news of the log. Each Git command begins with a call of [Replica.LatelyConfirmedHead],
+// and a server of a large fleet gets so few that one in four would wait for a read.
+func (f *follower) stayConfirmed() {
+	if asked := f.latelyAsked.Load(); asked != nil && time.Since(*asked) < stayConfirmedTime && f.busy.Load() && f.index.SinceSent() > reconfirmAge {
+		f.index.Next()
+	}
 }
 
 // ConfirmHead is Confirm for a caller that needs only the index.

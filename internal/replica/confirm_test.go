@@ -167,3 +167,27 @@ func (s *server) flood(entries int) {
 	must(bucket.Write(s.t.Context(), s.store, record.Link(testRepo).Key, data))
 	must(s.store.Swap(s.t.Context(), testRepo.IndexKey(), bucket.Absent, index.Encode()))
 }
+
+func TestBusyReplicaStaysConfirmedBetweenRareRequests(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		follow := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				writer.tick()
+				head, _ := writer.Latest()
+				reader.set.SpreadOwnHead(testRepo, head)
+			}
+		}
+		writer.tick()
+		reader.confirm().Release()
+		must(reader.LatelyConfirmedHead(t.Context()))
+		follow(3 * time.Second)
+		reads := reader.count(indexReads)
+		if must(reader.LatelyConfirmedHead(t.Context())); reads.Load() > 0 {
+			t.Error("the request had to wait for a read")
+		}
+		follow(20 * time.Second)
+		if n := reads.Load(); n > 7 {
+			t.Errorf("with no more requests, the index was read %d times", n)
+		}
+	})
+}

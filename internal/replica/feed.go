@@ -162,6 +162,7 @@ func (s *Set) SpreadOwnHead(repo wal.Repo, head commit.Head) {
 func (s *Set) learn(repo wal.Repo, head commit.Head) {
 	if r := s.peek(repo); r != nil {
 		r.log.learn(head)
+		r.log.stayConfirmed()
 	}
 }
 

@@ -41,6 +41,8 @@ type follower struct {
 	costly atomic.Bool
 	// stateBytes is the [wal.State.MemoryBytes] of the read state.
 	stateBytes atomic.Int64
+	// latelyAsked is when [Replica.LatelyConfirmedHead] was last called, or nil.
+	latelyAsked atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	progress
