@@ -23,7 +23,7 @@ A peer whose clock is ahead turns early, and its pushes then race with the commi
 
 ## The figures
 
-`go test ./lab/fleet -run TestFleet -v -servers 120 -machines 12 -story power -fault-at 3s -fault-time 5s -duration 52s -pushes 80`, once each. The committer's zone is killed, and returns with empty disks.
+`go test ./lab/fleet -run TestFleet -v -servers 120 -machines 12 -story kill -fault-at 3s -fault-time 5s -duration 52s -pushes 80`, once each. The committer's zone is killed, and returns with empty disks.
 These are the p99 of the other servers' small loops in each second, in ms. It is usually about 180.
 
 | | before | after |
@@ -32,8 +32,11 @@ These are the p99 of the other servers' small loops in each second, in ms. It is
 | from the return | 371, 337, 343, 282, 176 | 256, 201, 286, 250, 177 |
 | from the second in which they settle | | 263, 263, 274, 172 |
 
-No request through another server failed. Computing takes no time in that simulation, so it leaves out the main reason for this change, and its killed servers refuse connections at once.
+No request through another server failed. Computing takes no time in that simulation, so it leaves out the main reason for this change.
 Two runs of 400 did not end in the time that we gave them.
+
+**A loss of power misses the target of twice the p99, for two seconds.** Killed servers refuse connections, but those are silent (`-story power`). With 90 servers, once, the series was 162, 511, 437, 202, 162.
+A receiver takes 350 ms to give up its committer. A steady receiver does it in 110, but one of a large fleet has too few pushes to count as steady. We left that, since a hiccup of a real committer would then make hundreds of rivals.
 
 ## A loop's reads fit a share
 
@@ -47,3 +50,18 @@ Among 400 servers a share is 7 reads a second, which were spent 2 in each fifth.
 
 So the median gained, and the tail did not. **The target of 1.3 times is missed over the whole run,** at 1.7, and just met once the fleet has run for 6 s.
 The first two seconds, at 500 and 350 ms, had a burst while most servers had served only a few requests. Over all loops the p99 was 171 and 183 on 8, and 293 and 308 on 400.
+
+## Where the rest of that tail goes
+
+We gave 150 servers the load and the shares that each of 400 has (`-pushes 94 -warm-up 8s`, and 1,125 direct reads), and tried one change at a time, once each for 20 s.
+
+| | small loops' p50, ms | p75 | p95 | p99 | fetches' p75 | reads of the index a second |
+|---|--:|--:|--:|--:|--:|--:|
+| 8 servers | 136 | 144 | 152 | 163 | 37 | 585 |
+| 150 | 144 | 156 | 175 | 191 | 48 | 631 |
+| with over four times the shares | 140 | 152 | 175 | 205 | 42 | 691 |
+| single blocks come from the bucket, not from owners | 143 | 155 | 173 | 187 | 48 | 634 |
+| **a busy replica stays confirmed** | 142 | 152 | 171 | 195 | 39 | 676 |
+
+One fetch in four took a read more than on 8 servers. Git's first request has no token, and its refusal needs a head that was confirmed within a second. Such a server gets three commands in two seconds.
+So for 5 s after that request, news of a busy log now causes a read if the last is 750 ms old. That also spares a [remote server](remote-servers.md) a crossing. It was kept for the p75; no row moved the p99 by more than like runs differ.

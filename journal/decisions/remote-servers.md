@@ -34,5 +34,5 @@ With `--own-connections` a fetch of a small push through a remote server [crosse
 
 ## Not built
 
-- A server that has confirmed nothing for a second reads the index once more, to refuse Git's request that has no token. `http.proactiveAuth=basic` avoids that.
+- A server that has confirmed nothing for a second reads the index once more, to refuse Git's request that has no token. `http.proactiveAuth=basic` avoids that, and [a busy replica stays confirmed](newcomers.md#where-the-rest-of-that-tail-goes) between such requests.
 - A push crosses four times, and takes about 300 ms. A prototype saved one crossing by timing the receiver's read from the call. A distant client of a near server is as fast, so we left it.

@@ -46,7 +46,7 @@ func init() {
 	flag.IntVar(&asked.servers, "servers", 0, "how many to run; without it, a small fleet runs briefly")
 	flag.IntVar(&asked.machines, "machines", 39, "how many links they share")
 	flag.IntVar(&asked.remote, "remote", 0, "how many of them are remote, 70 ms away")
-	flag.StringVar(&asked.story, "story", "steady", "steady, power, zone, pause, restart or slow")
+	flag.StringVar(&asked.story, "story", "steady", "steady, kill, power, zone, pause, restart or slow")
 	flag.BoolVar(&asked.peerless, "peerless", false, "no server reaches another")
 	flag.DurationVar(&asked.writeDelay, "write-delay", 2*time.Second, "how much longer writes take in the story slow")
 	flag.DurationVar(&asked.faultTime, "fault-time", 20*time.Second, "how long the fault lasts")
@@ -168,25 +168,24 @@ func (f *fleet) zone() (members []int) {
 func (f *fleet) fault() (victims []int, strike func()) {
 	zone := f.zone()
 	switch f.story {
-	case "power":
+	case "kill", "power":
 		return zone, func() {
+			heal := func() {}
+			if f.story == "power" { // Nothing tells their peers.
+				heal = f.cut(zone)
+			}
 			for _, i := range zone {
 				f.nodes[i].kill()
 			}
 			time.Sleep(f.faultTime)
+			heal()
 			for _, i := range zone {
 				f.start(i)
 			}
 		}
 	case "zone":
 		return nil, func() {
-			for _, n := range f.nodes {
-				n.side.Store(1)
-				defer n.side.Store(0)
-			}
-			for _, i := range zone {
-				f.nodes[i].side.Store(2)
-			}
+			defer f.cut(zone)()
 			time.Sleep(f.faultTime)
 		}
 	case "pause":
@@ -211,6 +210,24 @@ func (f *fleet) fault() (victims []int, strike func()) {
 		f.Fatalf("there is no story %q", f.story)
 	}
 	return nil, nil
+}
+
+// cut parts some servers from the others.
+func (f *fleet) cut(some []int) (heal func()) {
+	if f.peerless {
+		return func() {}
+	}
+	for _, n := range f.nodes {
+		n.side.Store(1)
+	}
+	for _, i := range some {
+		f.nodes[i].side.Store(2)
+	}
+	return func() {
+		for _, n := range f.nodes {
+			n.side.Store(0)
+		}
+	}
 }
 
 func (f *fleet) restartByTenths() {
