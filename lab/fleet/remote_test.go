@@ -25,6 +25,7 @@ func TestRemoteServersCommitOnlyWhenAloneAndFetchInOneCrossing(t *testing.T) {
 			f.Errorf("remote servers made %d swaps beside near ones", n)
 		}
 		near, far := f.cluster.Remote(0, string(repo)), f.cluster.Remote(s.servers-1, string(repo))
+		must(far.Refs(f.Context(), "HEAD")) // An idle server would also read the index to ask for a token.
 		pushed := f.pushRoot(near, "refs/heads/near")
 		// The clock is fake, so the time counts the crossings.
 		if tip, took := f.fetch(far, "refs/heads/near"); tip != pushed || took < remoteRoundTrip || took >= 2*remoteRoundTrip {
