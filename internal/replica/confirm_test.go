@@ -182,7 +182,8 @@ func TestBusyReplicaStaysConfirmedBetweenRareRequests(t *testing.T) {
 		must(reader.LatelyConfirmedHead(t.Context()))
 		follow(3 * time.Second)
 		reads := reader.count(indexReads)
-		if must(reader.LatelyConfirmedHead(t.Context())); reads.Load() > 0 {
+		must(reader.LatelyConfirmedHead(t.Context()))
+		if reads.Load() > 0 {
 			t.Error("the request had to wait for a read")
 		}
 		follow(20 * time.Second)
