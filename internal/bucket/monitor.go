@@ -76,6 +76,8 @@ type Monitor struct {
 	answered time.Time
 	// lastAnswer is the same, whatever has failed since.
 	lastAnswer time.Time
+	// lastAsked is when [Monitor.AfterSilence] last sent a read.
+	lastAsked time.Time
 	// readTimes has how long the last small reads took, the latest first.
 	readTimes [timedReads]time.Duration
 	// recovered is nil unless storage is down. The next answer closes it.
@@ -320,7 +322,8 @@ func (m *Monitor) noteRead(begun time.Time, size int, err error) {
 func (m *Monitor) Twins() int64 { return m.inner.twins.Load() }
 
 // AfterSilence calls f if, before stop is called, storage answers nothing at all for many times as long as
-// a swap or a slow read takes. It is for a caller who is waiting for writes. A server that has made few swaps cannot tell, and never calls f.
+// a swap or a slow read takes. It is for a caller who is waiting for writes. Those may only have turned slow, so halfway
+// a read is sent. A server that has made few swaps cannot tell, and never calls f.
 func (m *Monitor) AfterSilence(f func()) (stop func()) {
 	usual, _, known := m.inner.swaps.times(steadySwaps)
 	if !known {
@@ -330,16 +333,25 @@ func (m *Monitor) AfterSilence(f func()) (stop func()) {
 		limit   = max(minSilence, silentSwaps*max(usual, m.SlowRead()))
 		timer   *time.Timer
 		stopped bool
+		asked   bool
 	)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	timer = time.AfterFunc(limit, func() {
+	timer = time.AfterFunc(limit/2, func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		switch left := limit - time.Since(m.lastAnswer); {
 		case stopped:
-		case left > 0:
-			timer.Reset(left)
+		case left > limit/2:
+			asked = false
+			timer.Reset(left - limit/2)
+		case !asked:
+			if m.ticking && time.Since(m.lastAsked) > limit/2 {
+				m.lastAsked = time.Now()
+				m.pingLocked()
+			}
+			timer.Reset(limit / 2)
+			asked = true
 		default:
 			go f()
 		}

@@ -52,6 +52,8 @@ type contest struct {
 	lastWin, lastLoss time.Time
 	// failed is the nonce of an index whose swap ended in an error that was no timeout, until the read that follows it.
 	failed wal.Nonce
+	// givenUp, unless zero, is the number of the last swap that got no answer.
+	givenUp uint64
 	// lastForward is when a peer last chose this server as its committer.
 	lastForward time.Time
 	// lastShared is when a rival was last seen to log this server's proposals together with others.

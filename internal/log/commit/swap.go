@@ -121,9 +121,16 @@ func (w *swap) retry(m *machine, err error) {
 		return
 	}
 	if errors.Is(err, bucket.ErrConflict) {
-		m.lose()
+		// It has probably lost to its own swap, which was slow. A rival would win the next race too.
+		if w.index.Swaps == m.contest.givenUp {
+			m.progressed = m.now
+		} else {
+			m.lose()
+		}
+		m.contest.givenUp = 0
 		return
 	}
+	m.contest.givenUp = w.index.Swaps
 	m.contest.noAnswer(w.index.Nonce, errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded))
 }
 
