@@ -135,7 +135,13 @@ func (b *Bucket) swapUntilTaken(ctx context.Context, key string, old bucket.Vers
 // swapInTime gives up on an answer, unless the caller times its own swaps, as a committer does.
 func (b *Bucket) swapInTime(ctx context.Context, key string, old bucket.Version, body []byte, timed bool) (bucket.Version, error) {
 	if timed {
-		return b.driver.Swap(ctx, key, old, body)
+		begun := time.Now()
+		version, err := b.driver.Swap(ctx, key, old, body)
+		// It is never repeated here, so it is the first to show that writes have turned slow.
+		if took := time.Since(begun); bucket.IsAnswer(err) && took > briefStallTimeout {
+			b.puts.note(took)
+		}
+		return version, err
 	}
 	waiting, cancel := context.WithTimeout(ctx, bucket.GiveUpAfter+time.Duration(len(body))*time.Second/slowSwapBytesPerSecond)
 	defer cancel()
