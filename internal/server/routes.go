@@ -104,10 +104,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	web = &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)}
 	own, _ := url.Parse(s.Self.URL) // Without it, no name is known to be this server's.
 	web.BaseContext = reply.Site{Public: s.PublicURL, Own: own}.Context
-	s.flow = flow.New(flow.Config{
-		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
-		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Credit: s.credit, OnOverload: s.noteOverload, Metrics: s.metrics,
-	})
+	s.flow = flow.New(s.flowConfig())
 	s.conns = s.flow.Guard(web, s.identify)
 	if counted := web.ConnContext; s.OwnConnections {
 		pools := new(smarthttp.Pools)
@@ -126,6 +123,13 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	ended := make(chan error, 1)
 	go func() { ended <- web.Serve(flow.LimitHeaders(listener)) }()
 	return web, ended
+}
+
+func (s *server) flowConfig() flow.Config {
+	return flow.Config{
+		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
+		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Credit: s.credit, OnOverload: s.noteOverload, Metrics: s.metrics,
+	}
 }
 
 // identify is the [flow.Identifier]. A token is charged to one owner, whichever repository

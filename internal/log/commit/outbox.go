@@ -41,13 +41,18 @@ const (
 	gatherCall = "commit-gathered"
 )
 
-// The committer's answers set a sender's credit. Each that brings a new head ages the proposals which it has left
-// waiting, by at most maxAgeStep. So a committer that falls behind costs credit, and one that waits for its store costs none.
+// The committer's answers set a sender's credit. Its backlog is how long the proposals under way will take, at the rate at which
+// they end. That goes by a clock which only a new head in an answer moves, by at most maxClockStep. So a committer that
+// falls behind costs credit, and one that waits for its store costs none.
 const (
-	maxAgeStep = 100 * time.Millisecond
-	// The credit is full while fewer than standingProposals are under way, or their mean age is allowedAge.
+	maxClockStep = 100 * time.Millisecond
+	// The rate is over about timedHeads.
+	timedHeads = 8
+	// What piles up in a silence is no backlog, so that is at most maxAges times their mean age.
+	maxAges = 3
+	// The credit is full while fewer than standingProposals are under way, and up to allowedBacklog.
 	standingProposals = 256
-	allowedAge        = 400 * time.Millisecond
+	allowedBacklog    = 600 * time.Millisecond
 )
 
 // A parcel is what one call brings to a committer: proposals, or else the link of their record.
@@ -73,6 +78,9 @@ type outbox struct {
 	underWay, smallUnderWay int
 	// clock is what their ages go by, and sentAt the sum of its readings as they were sent.
 	clock, sentAt time.Duration
+	// ended is how many have ended in elapsed. Both fade.
+	ended   int
+	elapsed time.Duration
 	// swaps is that of the latest head in an answer, which came at moved.
 	swaps uint64
 	moved time.Time
@@ -205,6 +213,7 @@ func (s *Service) enter(repo wal.Repo, p wal.Proposal) (_ *outbox, leave func())
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		box.underWay--
+		box.ended++
 		box.smallUnderWay -= small
 		box.sentAt -= sentAt
 		if box.underWay == 0 {
@@ -283,7 +292,10 @@ func (s *Service) noteAnswer(r route, head Head) {
 	}
 	box.answerer, box.answered = r.to, time.Now()
 	if head.Known() && head.Index.Swaps > box.swaps {
-		box.clock += min(box.answered.Sub(box.moved), maxAgeStep)
+		step := min(box.answered.Sub(box.moved), maxClockStep)
+		box.clock += step
+		box.elapsed += step - box.elapsed/timedHeads
+		box.ended -= box.ended / timedHeads
 		box.swaps, box.moved = head.Index.Swaps, box.answered
 	}
 }
@@ -308,5 +320,6 @@ func (s *Service) Credit(repo wal.Repo) credit.Credit {
 		return credit.Full
 	}
 	ages := time.Duration(box.underWay)*box.clock - box.sentAt
-	return credit.Of(ages/time.Duration(box.underWay), allowedAge, maxAgeStep)
+	backlog := time.Duration(box.underWay) * box.elapsed / time.Duration(max(1, box.ended))
+	return credit.Of(min(backlog, maxAges*ages/time.Duration(box.underWay)), allowedBacklog, maxClockStep)
 }

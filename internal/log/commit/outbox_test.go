@@ -294,39 +294,52 @@ func TestRecordThatIsSentTwiceIsLinkedOnce(t *testing.T) {
 	})
 }
 
-// offer sends proposals for a time, as far as the credit goes. It returns how many were committed in that time, how many were held back, and the longest wait.
-func (s *server) offer(perSecond, length time.Duration) (committed, held int, longest time.Duration) {
+type phase struct{ perSecond, length time.Duration }
+
+// A tally is how many proposals were committed and held back in a phase, and the longest wait of those that were sent in it.
+type tally struct {
+	committed, held int
+	longest         time.Duration
+}
+
+// offer sends proposals, as far as the credit goes.
+func (s *server) offer(phases ...phase) []tally {
 	var (
 		all     sync.WaitGroup
 		mu      sync.Mutex
 		balance credit.Credit
+		present atomic.Int64
+		tallies = make([]tally, len(phases)+1)
 	)
-	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Second / perSecond) {
-		balance += s.Credit(testRepo)
-		if balance < credit.Full {
-			held++
-			continue
-		}
-		balance -= credit.Full
-		all.Go(func() {
-			begun := time.Now()
-			_, _, err := s.Submit(s.w.Context(), testRepo, newProposal(), Head{})
-			mu.Lock()
-			defer mu.Unlock()
-			longest = max(longest, time.Since(begun))
-			if err == nil && time.Now().Before(end) {
-				committed++
+	for i, p := range phases {
+		for end := time.Now().Add(p.length); time.Now().Before(end); time.Sleep(time.Second / p.perSecond) {
+			balance += s.Credit(testRepo)
+			if balance < credit.Full {
+				tallies[i].held++
+				continue
 			}
-		})
+			balance -= credit.Full
+			all.Go(func() {
+				begun := time.Now()
+				_, _, err := s.Submit(s.w.Context(), testRepo, newProposal(), Head{})
+				mu.Lock()
+				defer mu.Unlock()
+				tallies[i].longest = max(tallies[i].longest, time.Since(begun))
+				if err == nil {
+					tallies[present.Load()].committed++
+				}
+			})
+		}
+		present.Add(1)
 	}
 	all.Wait()
-	return committed, held, longest
+	return tallies
 }
 
 // Its link lets through a third of what is offered.
 func TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
-		const perSecond, seconds = 500, 10
+		const perSecond = 500
 		a, link := w.servers[0], make(chan struct{}, 1)
 		a.Handle(commitCall, func(ctx context.Context, from cluster.Member, body []byte) ([]byte, error) {
 			link <- struct{}{}
@@ -334,10 +347,15 @@ func TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort(t *testing.T) {
 			<-link
 			return a.serveCommit(ctx, from, body)
 		})
-		committed, _, longest := w.servers[1].offer(3*perSecond, seconds*time.Second)
-		t.Logf("%d were committed, and the slowest took %v", committed, longest)
-		if committed < perSecond*seconds*95/100 || longest > 4*time.Second || w.servers[1].swaps.Load() > 0 {
-			t.Errorf("want 95%% of %d, 4 s at most, and no rival", perSecond*seconds)
+		phases := w.servers[1].offer(phase{3 * perSecond, 5 * time.Second}, phase{3 * perSecond, 4 * time.Second},
+			phase{perSecond / 2, time.Second}, phase{perSecond / 2, 3 * time.Second})
+		t.Logf("%+v", phases)
+		onset, steady, after := phases[0], phases[1], phases[3]
+		if onset.longest > 2*time.Second || steady.committed < perSecond*4*95/100 || steady.longest > time.Second {
+			t.Error("want 2 s at most at the onset, and then 95% of what the link takes, in a second at most")
+		}
+		if after.held > 0 || w.servers[1].swaps.Load() > 0 {
+			t.Error("want none held back a second after the overload, and no rival")
 		}
 	})
 }
@@ -358,9 +376,9 @@ func TestSlowOrSilentStoreCostsNoCredit(t *testing.T) {
 					return apply()
 				}
 			}
-			_, held, longest := w.servers[1].offer(200, 8*time.Second)
-			if rival := w.servers[1].swaps.Load(); held > 0 || longest > 7*time.Second || rival > 0 {
-				t.Errorf("%s: %d were held back, the slowest took %v, and their sender made %d swaps", name, held, longest, rival)
+			got := w.servers[1].offer(phase{200, 8 * time.Second})[0]
+			if rival := w.servers[1].swaps.Load(); got.held > 0 || got.longest > 7*time.Second || rival > 0 {
+				t.Errorf("%s: %d were held back, the slowest took %v, and their sender made %d swaps", name, got.held, got.longest, rival)
 			}
 		})
 	}

@@ -272,7 +272,11 @@ func TestRepositoryThatIsBehindTakesOnlyAFewPushesAtATime(t *testing.T) {
 			}
 			return credit.Full
 		}
-		var few []client
+		var (
+			few      []client
+			overload atomic.Int64
+		)
+		s.config.OnOverload = func() { overload.Add(1) }
 		for range standingPerPlace {
 			few = append(few, s.begin("/push/behind?as=a&sleep=1"))
 		}
@@ -282,6 +286,9 @@ func TestRepositoryThatIsBehindTakesOnlyAFewPushesAtATime(t *testing.T) {
 		s.expectAtOnce("a fetch", "/behind?as=a")
 		for _, c := range few {
 			s.expect("one of the few", c, http.StatusOK)
+		}
+		if got := overload.Load(); got != 1 {
+			t.Errorf("%d overloads were reported, want one, for the push that was refused", got)
 		}
 	})
 }
