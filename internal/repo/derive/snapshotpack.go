@@ -25,7 +25,7 @@ const (
 	// the layers that are under layerRatio times as large, and the first once that lacks one part in layeredShare. Until
 	// then, each server makes again the deltas whose bases the tree has lost.
 	MinLayeredObjects = leastLacking * lackingShare
-	layerRatio        = 8
+	layerRatio        = 4
 	layeredShare      = 16
 
 	// maxSnapshotGrowth bounds a tree's bytes before compression, as a multiple of all the
