@@ -110,11 +110,9 @@ func (r deriver) planLayer(ctx context.Context, objects *pack.Set, tree git.ID, 
 	if err != nil || count <= patience(leastLacking, r.quiet) {
 		return keep, false, err
 	}
-	for ; keep > 1 && int(Count(old[keep-1])) < layerRatio*count; keep-- {
-		count += int(Count(old[keep-1]))
-	}
-	if keep == 1 && count > most { // The layers also have objects that the tree has lost since.
-		count, err = have.First(1).Lacking(ctx, objects, tree, most)
+	for keep > 1 && int(Count(old[keep-1])) < layerRatio*count && err == nil {
+		keep--
+		count, err = have.First(keep).Lacking(ctx, objects, tree, most) // The tree has lost much of a young layer since.
 	}
 	if count > most {
 		keep = 0
