@@ -17,8 +17,8 @@ const (
 	maxBackoff   = time.Second
 
 	// These say how long a first attempt may move no bytes. A brief call is retried after
-	// 1, 3 and 7 s, and a bulk one after 6 s, so each has an attempt that begins after an
-	// outage of 5 s.
+	// 1, 3.5 and 7.5 s, and a bulk one after 6 s, so each has an attempt that begins after an
+	// outage of 5 s. The second fits a store that has begun to take 2 s.
 	briefStallTimeout = time.Second
 	bulkStallTimeout  = 6 * time.Second
 
@@ -52,7 +52,7 @@ func (q *quickRetries) spend() bool {
 }
 
 // retry calls send until it succeeds, fails for good, or has long made no
-// progress. Each stall doubles the timeout, in case the store is merely slow.
+// progress. Each stall lengthens the timeout, in case the store is merely slow.
 // MayRetry is nil, or [bucket.Options.MayRetry].
 func (b *Bucket) retry(ctx context.Context, firstStallTimeout time.Duration, mayRetry func() bool, send func(*Attempt) error) error {
 	t := &transfer{progressed: time.Now(), noteProgress: b.noteProgress}
@@ -84,7 +84,7 @@ func (b *Bucket) retry(ctx context.Context, firstStallTimeout time.Duration, may
 			}
 		}
 		if errors.Is(err, ErrStalled) {
-			stallTimeout *= 2
+			stallTimeout += firstStallTimeout * 3 / 2
 		}
 		stallTimeout = max(firstStallTimeout, min(stallTimeout, left))
 		if patient && (!mayRetry() || !backOff(ctx, backoff) || !mayRetry()) {
