@@ -137,7 +137,15 @@ func (w *workspace) ask(ctx context.Context, server int, q query) outcome {
 	}
 	q.compare = rand.Float64() < w.load.CompareShare
 	q.whole.active = w.load.Active
-	return through.read(ctx, w.remote(server, q.view), q)
+	return through.read(ctx, w.remoteFor(server, q), q)
+}
+
+func (w *workspace) remoteFor(server int, q query) client.Remote {
+	remote := w.remote(server, q.view)
+	if q.kind == report.Sparse {
+		remote.Token = w.sparses.token
+	}
+	return remote
 }
 
 // mainAt returns the commit that the default branch was listed at, if it was

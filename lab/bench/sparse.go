@@ -14,6 +14,8 @@ import (
 type sparses struct {
 	all  []gen.Sparse
 	zipf gen.Zipf
+	// token only reads, as a CI job's does. One that may push would be sent all trees.
+	token string
 }
 
 // setUpSparses makes each checkout once, so that the checks know its bytes before the clock starts.
@@ -21,15 +23,19 @@ func (w *workspace) setUpSparses(ctx context.Context) error {
 	if w.load.Sparse == 0 {
 		return nil
 	}
+	token, err := w.Cluster.ReadToken(ctx, w.load.Active)
+	if err != nil {
+		return err
+	}
 	all := w.Model.Sparses(w.load.SparseShare)
-	w.sparses = sparses{all, gen.NewZipf(len(all))}
+	w.sparses = sparses{all, gen.NewZipf(len(all)), token}
 	w.Progress(fmt.Sprintf("%d kinds of sparse checkout; the commonest has %d files, in %q", len(all), all[0].Files, all[0].Folders))
 	b, servers := w.branches.all[0], len(w.Cluster.Servers)
 	return w.onEveryServer(func(server int) error {
 		for i := server; i < len(all); i += servers {
 			q := w.newQuery(newRandom(), report.Sparse, b)
 			q.Filter = all[i].Filter()
-			if err := w.generator.read(ctx, w.remote(server, b.view), q).err; err != nil {
+			if err := w.generator.read(ctx, w.remoteFor(server, q), q).err; err != nil {
 				return err
 			}
 		}

@@ -95,6 +95,14 @@ func (c *Cluster) ActiveToken(ctx context.Context) (string, error) {
 	return c.mint(ctx, `{"view": "active", "access": "write"}`)
 }
 
+// ReadToken narrows the cluster's token to a new one that only reads, and may carry the active view.
+func (c *Cluster) ReadToken(ctx context.Context, active bool) (string, error) {
+	if active {
+		return c.mint(ctx, `{"view": "active", "access": "read"}`)
+	}
+	return c.mint(ctx, `{"access": "read"}`)
+}
+
 // AgentToken narrows the cluster's token to a new one for an agent.
 func (c *Cluster) AgentToken(ctx context.Context, agent string) (string, error) {
 	return c.mint(ctx, fmt.Sprintf(`{"agent": %q, "access": "write"}`, agent))
