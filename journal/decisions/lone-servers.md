@@ -44,6 +44,9 @@ These are 300 servers at the reference load for 12 s, with a tree of 25,000 file
 
 The second run also had 13,087 reads refused, and the first none. That count included setting up, so we do not know when.
 
+With credits and thin records in the build too (563d3fff), 200 servers with a small tree failed nothing in 22 s. The push p99 was 486 ms: 473 on the median server, and 536 on the slowest.
+When a third of 90 such servers were killed, and returned with empty disks, no other failed a request. Their small loops' p99 went from 430 ms to 856 and 636, and then back.
+
 ## What lost
 
 **An index that carries the last seconds of records,** so that one read brings a server up to date. It is built in 6a459a4d, on the branch `wip-index-keeps-records`, for committers with no peers.
