@@ -46,7 +46,7 @@ func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
 	clean := origin.Git("rev-parse", "HEAD")
 	origin.Commit(files{"ops/deep/er/env": noise(200)})
 	origin.Git("push", remote, "main")
-	token := c.Mint(auth.Grant{Subject: "job", Repos: []string{"acme/app"}, Access: auth.Write, View: "job"})
+	token := c.Mint(auth.Grant{Subject: "job", Repos: []string{"acme/app"}, Access: auth.Read, View: "job"})
 	clone := func() *repo {
 		return kedgeClone(t, c, "--depth=1", "--sparse=web", testcluster.WithToken(c.Servers[1].Remote("acme/app"), token))
 	}
@@ -65,6 +65,7 @@ func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
 	}
 
 	job, idle := clone(), clone()
+	job.Git("remote", "set-url", "--push", "origin", remote)
 	origin.Commit(files{"web/page": "4", "lib/deep/code": "5"})
 	origin.Git("push", remote, "main")
 	job.Commit(files{"web/new": "6"})
@@ -85,4 +86,34 @@ func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
 
 	administer(t, c, "token", "revoke", token)
 	idle.Fails("could not fetch", "ls-files")
+}
+
+// Git drops from its index the folders whose trees it lacks and may not fetch, so whoever may push must have them all.
+func TestSparseCloneThatMayPushNeedsNoOtherTree(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s := c.Servers[0]
+	remote := s.Remote("acme/app")
+	origin := seed(t, c, remote, files{"web/page": "1", "ops/deep/er/env": "2", "ops/deep/other/file": "3"})
+	origin.Git("checkout", "-b", "topic")
+	origin.Git("mv", "ops/deep/other", "moved")
+	origin.Git("commit", "-m", "move")
+	origin.Git("push", remote, "topic")
+	check := func(job *repo) {
+		t.Helper()
+		if strings.Contains(job.Git("cat-file", "--batch-all-objects", "--batch-check"), origin.Git("rev-parse", "main:ops/deep/er/env")) {
+			t.Error("the job has a file of another folder")
+		}
+		job.Env = append(job.Env, "GIT_NO_LAZY_FETCH=1")
+		job.Git("mv", "web/page", "web/renamed")
+		if staged := job.Git("diff", "--cached", "--name-only", "--no-renames"); staged != "web/page\nweb/renamed" {
+			t.Errorf("staged: %q", staged)
+		}
+		job.Git("fetch", remote, "topic") // As from a fork, this has no filter.
+	}
+	token := c.Mint(auth.Grant{Subject: "agent", Repos: []string{"acme/app"}, Access: auth.Write, RefPrefixes: []string{"refs/heads/agent/"}})
+	check(kedgeClone(t, c, "--depth=1", "--sparse=web", testcluster.WithToken(remote, token)))
+
+	// Git shows its token to a public repository only when it pushes.
+	administer(t, c, "repo", "set", "acme/app", "public_read=true")
+	check(kedgeClone(t, c, "--depth=1", "--sparse=web", s.URL+"/acme/app.git"))
 }

@@ -85,6 +85,28 @@ func TestAShallowCloneGetsOnlyItsFoldersAndTheRim(t *testing.T) {
 	}
 }
 
+func TestAClientThatMayPushGetsAllTreesAndOnlyItsFiles(t *testing.T) {
+	t.Parallel()
+	origin, edit := wideOrigin(t, rand.New(rand.NewPCG(5, 5)))
+	origin.Commit(map[string]string{"same/x/y": "y", "a0/same/x/y": "y", "a1/b1/same/x/y": "y"})
+	h := newHost(t, origin)
+	h.mayPush = true
+	for _, derives := range []bool{false, true, false} { // no snapshot pack, a current one, and an old one
+		edit(30)
+		h.publish()
+		if derives {
+			h.derive("main")
+		}
+		trees := strings.Fields(origin.Git("rev-list", "--objects", "--no-object-names", "--filter=blob:none", "main^{tree}"))
+		for _, folders := range [][]string{{"a1/b1"}, {"a0/b2/c1", "a3"}, {"."}} {
+			needed := slices.Compact(slices.Sorted(slices.Values(append(neededBy(origin, "main", folders, 1<<30), trees...))))
+			if got := h.objectsFor("want "+origin.Git("rev-parse", "main"), "deepen 1", "filter "+cone.Filter(folders)); !slices.Equal(got, needed) {
+				t.Errorf("%q got %d objects, and needs %d", folders, len(got), len(needed))
+			}
+		}
+	}
+}
+
 func TestATreeThatWasLeftOutBringsThoseOfTheShallowCommits(t *testing.T) {
 	t.Parallel()
 	origin, edit := wideOrigin(t, rand.New(rand.NewPCG(2, 2)))

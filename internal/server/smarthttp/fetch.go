@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/upload"
@@ -91,6 +92,8 @@ func (x *exchange) fetch() error {
 		x.w.sendError(err.Error())
 		return nil
 	}
+	// Git shows its token to a public repository only when it pushes.
+	request.MayPush = x.caller.Grant == nil || x.caller.Grant.Access >= auth.Write
 	x.caller.Warmup().Prefetch(request.Prefixes)
 	return x.serveFetch(request, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()

@@ -20,6 +20,9 @@ import (
 // and the rim, which is the top tree of each folder beside them. No other commit is cut so, and so every
 // tree that a client lacks is under one of its shallow commits. Git asks for such trees one at a time,
 // so the first request gets them all (leftOutPlan).
+//
+// A Git that may not fetch such a tree drops its folder from the index, and can then commit that as a deletion.
+// So no tree is cut for a client that may push (AllTrees).
 
 // maxShallowTrees bounds the shallow commits whose trees are sent for one that was left out.
 const maxShallowTrees = 1024
@@ -131,6 +134,12 @@ func (f *folderPlanner) addFirst(commit *history.Commit) error {
 		}
 		return nil
 	})
+	if err == nil && f.AllTrees {
+		if f.kept != nil {
+			f.kept.filter = blobless // All the blobs have been chosen.
+		}
+		return adder.addTree(commit.Tree, blobless)
+	}
 	// These come last, since the adder does not look into a tree that is there already, and one may also be inside a folder.
 	for _, id := range alone.ids {
 		if !f.kept.chooseAlone(id) {
