@@ -2,6 +2,8 @@
 
 Topic: the log.
 
+Since format 9 such a record [leaves its packs out](bytes-leave-the-log.md).
+
 ## The problem
 
 Every pushed byte went to the committer, which wrote it and sent it to four children. At 15,200 pushes of 12 KB a second that is 182 MB in and 912 out, on a link of 240.
