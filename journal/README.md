@@ -46,6 +46,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### The log
 
 1. [A log's backlog holds back new pushes](decisions/backlog.md)
+1. [A busy receiver's packs follow its record](decisions/bytes-leave-the-log.md)
 1. [The log's two ceilings](decisions/ceilings-of-the-log.md)
 1. [Checks and waiting landings are rows in the tables of refs](decisions/checks.md)
 1. [Who commits: racing, announcing or forwarding](decisions/commit-designs.md)
