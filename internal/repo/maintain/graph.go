@@ -102,7 +102,13 @@ func (j *job) addMissingGraphs(ctx context.Context, quiet bool) (err error) {
 			}
 			return j.withClaim(snap.State, plan, func(copies []*repack) error {
 				more = true
-				return j.copyWithGraphs(ctx, snap, copies)
+				var walked []int64
+				for _, r := range copies {
+					walked = append(walked, r.inputs[0].Link.Size)
+				}
+				return j.InParallelWithin(ctx, j.BytesAtOnce(), walked, func(ctx context.Context, i int) error {
+					return j.copyWithGraph(ctx, snap, copies[i])
+				})
 			})
 		})
 	}
@@ -139,28 +145,17 @@ func isLent(s *wal.State, p *wal.Pack) bool {
 	return borrowed(s, p) && slices.ContainsFunc(s.Descent.Ancestors, isFork)
 }
 
-// copyWithGraphs does some repacks of one pack each, side by side. Their trees mostly rest on the same bases, so those are gathered once.
-func (j *job) copyWithGraphs(ctx context.Context, snap *replica.Snapshot, copies []*repack) error {
-	files, err := snap.Files(ctx, snap.Packs[:slices.Index(snap.Packs, copies[len(copies)-1].inputs[0])+1])
+func (j *job) copyWithGraph(ctx context.Context, snap *replica.Snapshot, r *repack) error {
+	input := r.inputs[0]
+	files, err := snap.Files(ctx, snap.Packs[:slices.Index(snap.Packs, input)+1])
 	if err != nil {
 		return err
 	}
-	var own []*pack.File
-	var walked []int64
-	for _, r := range copies {
-		own = append(own, files[slices.Index(snap.Packs, r.inputs[0])])
-		walked = append(walked, r.inputs[0].Link.Size)
-	}
-	bases := j.NewSpace()
-	defer bases.Close()
-	reached := j.WithBases(ctx, bases, j.NewSource(files), own, git.TypeTree)
-	return j.InParallelWithin(ctx, j.BytesAtOnce(), walked, func(ctx context.Context, i int) error {
-		input := copies[i].inputs[0]
-		w := copierOf(ctx, j, snap.State, copies[i], own[i:i+1])
-		w.hurried = false
-		w.postponed = input.Verbatim || !input.Repacked
-		w.reverse = input.Reversed
-		w.reached = reached.Through(j.NewSource(nil).Cache())
-		return w.merge()
-	})
+	own := files[len(files)-1:]
+	w := copierOf(ctx, j, snap.State, r, own)
+	w.hurried = false
+	w.postponed = input.Verbatim || !input.Repacked
+	w.reverse = input.Reversed
+	w.reached = j.WithBases(ctx, w.space, j.NewSource(files), own, git.TypeTree)
+	return w.merge()
 }
