@@ -39,6 +39,7 @@ func (s *server) writeRecord(entries ...*wal.Entry) (key string, file []byte) {
 	for _, e := range entries {
 		e.ID = wal.EntryID{Stamp: head.Index.Position, Nonce: wal.NewNonce()}
 		e.Generation, e.Since = head.Index.Generation, head.Index.Position
+		e.Format = wal.Format9
 		proposals = append(proposals, must(wal.Propose(e)))
 	}
 	stored, file := wal.NewStoredRecord(head.Index.Generation, proposals, s.peers.Self().Name)
