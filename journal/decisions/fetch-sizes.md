@@ -85,7 +85,9 @@ A far fetch pays for its smaller pack once, and the deltas are then remembered. 
 - We took the client's two commits that are nearest by level for the best bases. They are often of other branches.
 - We first trusted a thin pack's maker for like blobs too. A merge of packs also makes thin ones, and one seed of 24 was then over.
 - The first tests of the bounds counted reads with a counter that the packer replaces with its own, and so counted none.
-- We first passed over 2 KiB, and the tables above are of that build. With Git 2.56 as the oracle, one step of seed 5 then took 5,493 bytes for stock's 910, which is 32 over the target. With 1 KiB it takes 4,049. The rest is probably acknowledgements: Kedge sends one for every commit in common, and that Git seems to send fewer. It was not traced.
+- We first passed over 2 KiB, and the tables above are of that build. With Git 2.56 as the oracle, one step of seed 5 then took 5,493 bytes for stock's 910, which is 32 over the target. With 1 KiB it takes 4,049. The rest was acknowledgements, which we guessed and left.
+- Kedge acknowledged every commit in common, in every round. Git 2.56 leaves out one whose child it has acknowledged. With SHA-256 each line has 73 bytes, and one step of three rounds took 18,936 to 19,063 bytes for stock's 9,709 to 9,866, which failed CI.
+  Protocol v2 now has that rule too, unless the child is shallow or the client deepens. In six seeds the nearest step is then 3,594 bytes under the target, with either hash.
 
 ## Still over the target
 

@@ -315,3 +315,18 @@ func withIDs(body []byte, ids []git.ID) (out []byte) {
 		}
 	}
 }
+
+func TestOnlyTheNewestOfAChainOfHavesIsAcknowledged(t *testing.T) {
+	origin := newOrigin(t, 1, 60)
+	h := pushedHost(t, origin)
+	chain := strings.Fields(origin.Git("rev-list", "--first-parent", "-3", "main~1"))
+	arguments := []string{"wait-for-done", "have " + chain[0], "have " + chain[1], "have " + chain[2]}
+	if got, want := h.ask(2, v2Request("fetch", arguments...)).lines, []string{"acknowledgments", "ACK " + chain[0], ""}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	// The client's history ends there, so it would not know that the parent is common.
+	got := h.ask(2, v2Request("fetch", append(arguments, "shallow "+chain[0])...)).lines
+	if want := []string{"acknowledgments", "ACK " + chain[0], "ACK " + chain[1], ""}; !slices.Equal(got, want) {
+		t.Errorf("with the first shallow, got %q, want %q", got, want)
+	}
+}

@@ -152,7 +152,7 @@ func (f *fetch) acknowledgeV2() (ready bool, err error) {
 	if len(f.span.Haves) == 0 {
 		f.out.line("NAK\n")
 	}
-	for _, id := range f.span.Haves {
+	for _, id := range f.newestCommons() {
 		f.out.idLine("ACK ", id)
 	}
 	if ready {
@@ -162,4 +162,25 @@ func (f *fetch) acknowledgeV2() (ready bool, err error) {
 		f.out.controlPacket(pktline.Flush)
 	}
 	return ready, nil
+}
+
+// newestCommons leaves out each have that is the parent of an earlier one, as stock Git does. The client takes a commit's
+// ancestors to be common too, and repeats in every round what was acknowledged. One that deepens must repeat all.
+func (f *fetch) newestCommons() (newest []git.ID) {
+	if f.deepens() {
+		return f.span.Haves
+	}
+	implied := map[git.ID]bool{}
+	for _, id := range f.span.Haves {
+		if !implied[id] {
+			newest = append(newest, id)
+		}
+		// A commit that cannot be read only makes the answer longer.
+		if commit, err := f.graph.Commit(id); err == nil && !f.span.IsRoot(commit) {
+			for _, parent := range commit.Parents {
+				implied[parent] = true
+			}
+		}
+	}
+	return newest
 }
