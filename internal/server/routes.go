@@ -126,9 +126,14 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 }
 
 func (s *server) flowConfig() flow.Config {
+	pushListing := "/info/refs?service=git-receive-pack"
+	if s.AccessLog != nil {
+		pushListing = "" // The log has every request.
+	}
 	return flow.Config{
 		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
-		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Credit: s.credit, OnOverload: s.noteOverload, Metrics: s.metrics,
+		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Metrics: s.metrics,
+		Credit: s.credit, PushListing: pushListing, OnOverload: s.noteOverload,
 	}
 }
 

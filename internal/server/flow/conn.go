@@ -116,6 +116,8 @@ type Conn struct {
 	inRequest, listening atomic.Bool
 	// asked says that it has made a request, and hijacked that package http has given it up. Only handlers use them.
 	asked, hijacked bool
+	// authorization is that header of its last request, if that had a valid token. Only the goroutine that serves it uses this.
+	authorization string
 	// unpaid is the processors' time that its handshake or its token took, until a request has an account for that.
 	unpaid time.Duration
 	// stopped makes every read fail, so that package http closes the connection once it has answered.

@@ -106,16 +106,6 @@ func (c *Controller) creditLocked() credit.Credit {
 	return own
 }
 
-// spend reports whether a push may begin, with what it has earned and what earlier ones have left.
-func (l *ledger) spend(earned credit.Credit) bool {
-	l.balance += min(earned, credit.Full)
-	if l.balance < credit.Full {
-		return false
-	}
-	l.balance -= credit.Full
-	return true
-}
-
 // timeTick finds out how long a goroutine that was due at some time has to wait behind all others.
 func (c *Controller) timeTick(due time.Duration) {
 	runtime.Gosched()
@@ -153,7 +143,7 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 	if t.account == nil {
 		return nil
 	}
-	if !t.c.admitLocked(t.account, stage, ofLog) {
+	if t.c.refusesLocked(t.account, stage, ofLog, true) {
 		return cost.ErrBusy
 	}
 	t.isPush = true
@@ -161,7 +151,8 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 	return nil
 }
 
-func (c *Controller) admitLocked(a *account, stage Stage, ofLog credit.Credit) bool {
+// refusesLocked reports whether a push cannot begin, with what it earns and what earlier ones have left. If it can, it pays only if it begins now.
+func (c *Controller) refusesLocked(a *account, stage Stage, ofLog credit.Credit, begins bool) bool {
 	l := &c.ledger
 	own := c.creditLocked()
 	earned := min(own, ofLog)
@@ -169,16 +160,21 @@ func (c *Controller) admitLocked(a *account, stage Stage, ofLog credit.Credit) b
 		earned *= listedFactor
 	}
 	if earned >= credit.Full || a.isBelowShare(c.standingCredit()) {
-		return true
+		return false
 	}
-	if l.spend(earned) {
-		return true
+	if l.balance+earned >= credit.Full {
+		if begins {
+			l.balance += earned - credit.Full
+		}
+		return false
 	}
+	l.balance += earned
 	if own < credit.Full {
 		l.noteRefusal()
 	}
+	c.refusingUntil.Store(int64(now() + burstBacklog))
 	c.refusedPushes.Inc()
-	return false
+	return true
 }
 
 // endPushLocked may be repeated.

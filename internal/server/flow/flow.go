@@ -4,7 +4,7 @@
 //
 //	processors, calls to the bucket, revocations   are taken in turns     queue.go
 //	new operations                                 wait, or are refused   entrance.go
-//	small pushes                                   begin on credit        credit.go
+//	small pushes                                   begin on credit        credit.go, early.go
 //	memory, temporary files, sockets               are reserved           pool.go
 //	the link                                       is kept from filling   link.go
 //	the real heap                                  is watched             heap.go
@@ -24,6 +24,7 @@ import (
 	"iter"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,6 +64,8 @@ type Config struct {
 	SinceOutage func() time.Duration
 	// Credit, unless nil, returns that of the repository which a push's path names.
 	Credit func(path string) credit.Credit
+	// PushListing, unless empty, is how the target of a push's listing ends. No handler may then see one that is refused.
+	PushListing string
 	// OnOverload, unless nil, is called for each push that is turned away.
 	OnOverload func()
 	Metrics    prometheus.Registerer
@@ -74,6 +77,8 @@ type Controller struct {
 	cuts   *prometheus.CounterVec
 	// refusedPushes is one of the cuts.
 	refusedPushes prometheus.Counter
+	// refusingUntil is a little after the last of those.
+	refusingUntil atomic.Int64
 
 	mu   sync.Mutex
 	root *account

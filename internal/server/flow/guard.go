@@ -111,6 +111,10 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if conn.hadToken.Swap(account != nil) {
 		conn.unpaid += min(now()-begun, slice)
 	}
+	conn.authorization = ""
+	if account != nil {
+		conn.authorization = r.Header.Get("Authorization")
+	}
 	switch {
 	case account == nil && stage.isNewcomers():
 		account = conn.byAddress(newcomers)

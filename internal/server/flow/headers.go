@@ -58,6 +58,13 @@ func (c *textConn) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n, err := c.Conn.Read(p)
+	for err == nil && c.bytes == 0 && len(p) == httpBufferBytes && int64(now()) < t.c.refusingUntil.Load() && t.refusesEarly(p[:n]) {
+		if _, err := c.Conn.Write(earlyRefusal); err != nil {
+			return 0, io.EOF
+		}
+		t.traffic.received = 0
+		n, err = c.Conn.Read(p)
+	}
 	if n > 0 {
 		c.counted.inRequest.Store(true)
 	}
