@@ -199,13 +199,18 @@ func (w *world) tickedWindow() time.Duration {
 
 // logf adds to the trace. Lines are summed, so their order in an instant is moot.
 func (w *world) logf(format string, args ...any) {
-	line := fmt.Sprintf("%13.9f %s\n", w.now().Seconds(), fmt.Sprintf(format, args...))
+	line := fmt.Sprintf("%13.9f %s\n", w.now().Seconds(), w.relative(fmt.Sprintf(format, args...)))
 	h := fnv.New64a()
 	h.Write([]byte(line))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.trace += h.Sum64()
 	w.story.WriteString(line)
+}
+
+// relative takes the world's folder, which differs between runs, out of the paths in a text. The error for a wiped file has one.
+func (w *world) relative(text string) string {
+	return strings.ReplaceAll(text, w.dir+string(filepath.Separator), "")
 }
 
 func (w *world) count(event string, n int) {
@@ -315,7 +320,7 @@ func (s *server) Write(line []byte) (int, error) {
 	if _, task, found := strings.Cut(text, " task="); found && strings.Contains(text, "too costly") {
 		s.tally["copy in a "+strings.Fields(task)[0]]++
 	}
-	return fmt.Fprintf(&s.story, "%13.9f %s %s", s.now().Seconds(), s.Name, text)
+	return fmt.Fprintf(&s.story, "%13.9f %s %s", s.now().Seconds(), s.Name, s.relative(text))
 }
 
 func (s *server) metric(name string) int {
