@@ -272,6 +272,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Performance of earlier builds](measurements/earlier-builds.md)
 1. [The fleet, before format 4](measurements/fleet.md)
 1. [The loop and forks, timed in turn with format 4, on a starved host and a quiet one](measurements/loop-after-pins.md)
+1. [The loop's targets, beside the last release and the first version](measurements/loop-beside-two-builds.md)
 1. [The loop of format 9, beside the last release](measurements/loop-of-format-9.md)
 1. [Where the loop's last milliseconds and cores are](measurements/loop-traced.md)
 1. [Thousands of pushes a second, on separate machines](measurements/rates.md)
