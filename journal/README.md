@@ -361,6 +361,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An independent check of the fixes that nobody else had read](reviews/checked-third-fixes.md)
 1. [An independent check of the fixes to upkeep and to a replica's memory](reviews/checked-upkeep.md)
 1. [An independent check of large landings, remembered tags and a landing's wait](reviews/checked-uploads-and-tags.md)
+1. [What an independent check found in sparse checkouts, layers, small caches and appendices](reviews/checkouts-and-caches-checked.md)
 1. [Checks, shared hooks and mirrors](reviews/checks-hooks-and-mirrors.md)
 1. [What an independent check found in committing and collection](reviews/commit-checked.md)
 1. [The bucket's copy, stray keys and collection in windows](reviews/copies-forks-and-collection.md)
@@ -436,6 +437,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
+1. [If the snapshot pack does not fit the disk, gc fails](bugs/open/snapshot-pack-outgrows-the-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
