@@ -130,9 +130,6 @@ func TestADeltasBaseIsInItsOwnPartOfALargeTree(t *testing.T) {
 	for i := range 48 {
 		files[fmt.Sprintf("d%d/e%d/f%d", i%3, i%6, i)] = fmt.Sprint(text, i)
 	}
-	for i := range 3 { // These are large enough to have their base anywhere.
-		files[fmt.Sprintf("d%d/large", i)] = fmt.Sprint(strings.ToUpper(lines(noise(40_000)[2000:])), i)
-	}
 	origin.Commit(files)
 	copies := origin.Git("rev-parse", "main:d0/e0")
 	for range 2 {
@@ -145,7 +142,7 @@ func TestADeltasBaseIsInItsOwnPartOfALargeTree(t *testing.T) {
 	root := origin.Pipe([]byte(origin.Git("ls-tree", "main")+"\n040000 tree "+copies+"\tmany\n"), "mktree")
 	large := origin.Git("commit-tree", "-m", "large", strings.TrimSpace(string(root)))
 	h := newHost(t, origin)
-	for tip, wantWhole := range map[string]int{origin.Git("rev-parse", "main"): 2, large: 4} {
+	for tip, wantWhole := range map[string]int{origin.Git("rev-parse", "main"): 1, large: 3} {
 		h.store(tip)
 		h.snapshot().pack = packer.Snapshot{}
 		h.derive(tip)

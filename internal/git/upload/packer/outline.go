@@ -12,10 +12,8 @@ import (
 
 // A delta whose base is not sent must be made again, from blocks that lie elsewhere. So a tree of over
 // maxUnpartedWeight is divided into parts, and a base is in the same part. That is the largest
-// folder of up to maxPartWeight around a file, or else the files of its own folder. A file of
-// minRoamingBytes may have its base anywhere: such files are few, and their deltas save the most.
+// folder of up to maxPartWeight around a file, or else the files of its own folder.
 const (
-	minRoamingBytes              = 32 << 10
 	maxUnpartedWeight git.Weight = 32 << 10
 	maxPartWeight     git.Weight = 1 << 10
 )
@@ -48,11 +46,9 @@ func (o *outline) index(id git.ID) int {
 }
 
 // firstBase returns the least index that the i'th object may have as its base.
-func (o *outline) firstBase(i int, size int64) int {
+func (o *outline) firstBase(i int) int {
 	if i < len(o.trees.ids) {
 		return i
-	} else if size >= minRoamingBytes {
-		return len(o.trees.ids)
 	}
 	after, _ := slices.BinarySearch(o.parts, i-len(o.trees.ids)+1)
 	return len(o.trees.ids) + o.parts[after-1]

@@ -83,7 +83,7 @@ func (w *snapshotWriter) plan(i int) (*newEntry, error) {
 	if object.Type == git.TypeBlob && len(e.body) <= maxDerivedDeltaBytes {
 		e.sketch = sketchOf(e.body)
 	}
-	for _, base := range w.mostLike(&e.sketch, w.firstBase(i, object.Size)) {
+	for _, base := range w.mostLike(&e.sketch, w.firstBase(i)) {
 		_, body, err := w.objects.Read(w.id(base))
 		if err != nil {
 			return nil, err
@@ -107,7 +107,7 @@ func (w *snapshotWriter) reuse(e *newEntry) bool {
 	}
 	base, data := w.index(old.id(r.base)), old.entry(r)
 	stored := old.Item(sectionSketches, at, sketchBytes)
-	if old.Err != nil || len(data) == 0 || base < w.firstBase(e.number, e.object.Size) || base > e.number {
+	if old.Err != nil || len(data) == 0 || base < w.firstBase(e.number) || base > e.number {
 		return false
 	}
 	e.data, e.base = data, base
