@@ -209,11 +209,9 @@ func (n *join) write(w io.Writer) error {
 			if err := first.write(out); err != nil {
 				return err
 			}
-			out.summer.isJoining = true
 			if err := pack.Join(n.ctx, out, prefixes); err != nil {
 				return err
 			}
-			out.summer.isJoining = false
 			return rest.write(out)
 		},
 	})

@@ -2,35 +2,26 @@ package packer
 
 import (
 	"bufio"
-	"errors"
-	"hash"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
-	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-const (
-	// hashBytes is how much is gathered for the trailer's hash, which is slow on small pieces.
-	hashBytes = 2 << 10
-	// A segment's pieces of besideBytes are hashed while they are sent. Only a fast client gets such long ones.
-	besideBytes = 512 << 10
-)
+// hashBytes is how much is gathered for the trailer's hash, which is slow on small pieces.
+const hashBytes = 2 << 10
 
 var hashBuffers = bufpool.Pool[bufio.Writer]{New: func() *bufio.Writer { return bufio.NewWriterSize(nil, hashBytes) }}
 
 // writePack frames the count entries that write produces as a pack.
-func writePack(format git.Hash, w io.Writer, count int, write func(*stream) error) error {
-	sum, h := &summer{w: w, sum: format.New()}, hashBuffers.Get()
-	h.Reset(sum)
+func writePack(hash git.Hash, w io.Writer, count int, write func(*stream) error) error {
+	sum, h := hash.New(), hashBuffers.Get()
+	h.Reset(io.MultiWriter(sum, w))
 	defer hashBuffers.Put(h)
 	defer h.Reset(nil)
 
-	out := &stream{w: h, summer: sum}
+	out := &stream{w: h}
 	_, err := out.Write(pack.AppendPackHeader(out.header[:0], count))
 	if err == nil {
 		err = write(out)
@@ -39,34 +30,14 @@ func writePack(format git.Hash, w io.Writer, count int, write func(*stream) erro
 		err = h.Flush()
 	}
 	if err == nil {
-		_, err = w.Write(sum.sum.Sum(out.header[:0]))
+		_, err = w.Write(sum.Sum(out.header[:0]))
 	}
 	return err
-}
-
-// A summer hashes what it passes on.
-type summer struct {
-	w   io.Writer
-	sum hash.Hash
-	// isJoining says that long writes follow each other, and that nothing changes their bytes meanwhile.
-	isJoining bool
-}
-
-func (s *summer) Write(data []byte) (int, error) {
-	if !s.isJoining || len(data) < besideBytes {
-		s.sum.Write(data)
-		return s.w.Write(data)
-	}
-	var hashing errgroup.Group
-	hashing.Go(guard.Func(func() error { s.sum.Write(data); return nil }))
-	n, err := s.w.Write(data)
-	return n, errors.Join(err, hashing.Wait())
 }
 
 // A stream takes the entries of a pack, and knows how far it has come.
 type stream struct {
 	w      io.Writer
-	summer *summer
 	offset int64
 	header [48]byte
 }
