@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/wal"
@@ -80,21 +81,31 @@ func IsTooSmall(ctx context.Context, j *jobs.Job) (small bool, err error) {
 }
 
 // replace puts the file that write makes, and describes, in the place of some of its kind. If it describes none, they are only dropped.
+// So they are if it finds no room, since reads can do without it, and a collection must not fail for that.
 func (r deriver) replace(ctx context.Context, old []wal.Derived, write func(io.Writer) (wal.Derived, error)) error {
-	space := r.NewSpace()
+	space := scratch.NewSpace(r.Replica.TempDir(), r.roomBytes())
 	defer space.Close()
 	content := space.Spool()
 	made, err := write(content)
+	if err == nil && made.Kind != "" {
+		_, err = content.Finish()
+	}
+	if errors.Is(err, scratch.ErrLimit) || cache.IsDiskFull(err) {
+		r.Log.Info("a derived file is left out, since the cache has no room to make it", "repo", r.Repo, "error", err)
+		made, err = wal.Derived{}, nil
+	}
 	if err != nil {
 		return err
 	}
 	if made.Kind == "" {
 		return r.drop(ctx, old)
 	}
-	if _, err := content.Finish(); err != nil {
-		return err
-	}
 	return Publish(ctx, r.Job, r.snap.State, old, made, content)
+}
+
+// roomBytes bounds one file, which is whole on the disk before it is uploaded. The rest is for the blocks that it is made from, and for pushes.
+func (r deriver) roomBytes() int64 {
+	return max(r.Replicas.Config().Cache.Capacity()/2, scratch.HeapBytes)
 }
 
 // drop drops files of one kind, if there are any.

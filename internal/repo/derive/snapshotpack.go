@@ -73,7 +73,7 @@ func (r deriver) updateSnapshotPack(ctx context.Context) error {
 	return r.replace(ctx, old[keep:], func(w io.Writer) (wal.Derived, error) {
 		count, err := packer.WriteLayer(ctx, w, packer.LayerSpec{
 			Objects: forScan(objects), Tree: tree, Previous: previous.Snapshot, Keep: keep, Parallel: r.InParallel,
-			MaxBytes: maxSnapshotGrowth * r.snap.Bytes(), MaxObjects: r.maxLayerObjects(), Format8: r.isAtLevel8(),
+			MaxBytes: maxSnapshotGrowth * r.snap.Bytes(), MaxFileBytes: r.roomBytes(), MaxObjects: r.maxLayerObjects(), Format8: r.isAtLevel8(),
 		})
 		if count == 0 {
 			return wal.Derived{}, err

@@ -49,6 +49,70 @@ func inOneStep(step func(context.Context, *job, *replica.Snapshot) error) func(*
 	}
 }
 
+func mergingPack(i int) func(*server) {
+	return inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+		return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs[i : i+1]})
+	})
+}
+
+// stagingByCopy is a collection of a run that is too long to search.
+func stagingByCopy(s *server) {
+	s.stagedPackBytes = sum(sizes(s.state().Packs)) / 3
+	inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+		c := collector{job: j}
+		v, err := c.survey(ctx, snap, 0, snap.Position)
+		if err != nil {
+			return err
+		}
+		return c.stage(ctx, v, every(snap.Packs))
+	})(s)
+}
+
+// maxKnownReadings is the most that the known bug may cost.
+const maxKnownReadings = 40
+
+func TestStepsOfUpkeepReadEachPackAFewTimesOnASmallCache(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		versions, files, fileBytes int
+		// isKnownBug says that it goes to and fro in more than the cache takes.
+		isKnownBug bool
+		work       func(*server)
+	}{
+		"a merge looks up the bases of later packs": {2, 8000, 64, false, mergingPack(0)},
+		"a merge rebuilds them from earlier packs":  {3, 512, 16 << 10, true, mergingPack(1)},
+		"a collection copies":                       {2, 8000, 64, false, stagingByCopy},
+		"verify":                                    {2, 512, 16 << 10, true, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},
+		"a merge copies": {3, 8000, 64, false, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+			j.fast = true
+			return merger{j}.merge(ctx, snap, &repack{inputs: snap.Packs})
+		})},
+		"the search for LFS pointers": {2, 4000, 900, true, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
+			return j.EachLFSPointer(ctx, snap, snap.Incarnation(), func(string) {})
+		})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var times float64
+			inWorld(t, func(w *world) {
+				w.pushScattered(c.versions, c.files, c.fileBytes)
+				cacheBytes := w.storedBytes() * 9 / 10
+				if c.isKnownBug {
+					cacheBytes = w.storedBytes() * 7 / 10
+				}
+				times = w.readings(cacheBytes, c.work)
+			})
+			result := fmt.Sprintf("the packs were read %.1f times over; want at most 3", times)
+			switch {
+			case c.isKnownBug && times <= maxKnownReadings:
+				knownbug.ShowsIf(t, "gc-outgrows-its-loan", times > 3, result)
+			case times > 3:
+				t.Error(result)
+			}
+		})
+	}
+}
+
 // readingsOfGC is of three packs, on a cache of so many times their size.
 func readingsOfGC(t *testing.T, share float64) (times float64) {
 	inWorld(t, func(w *world) {

@@ -62,8 +62,8 @@ type outliner struct {
 	below   snapshot
 	pending []pendingTree
 	// entries counts the children, and bytes the bodies.
-	entries int
-	bytes   int64
+	entries          int
+	bytes, fileBytes int64
 }
 
 type pendingTree struct {
@@ -151,16 +151,26 @@ func (o *outliner) takePending() (next pendingTree) {
 	return next
 }
 
-// weigh counts an object towards MaxBytes.
+// weigh counts an object towards MaxBytes and MaxFileBytes.
 func (o *outliner) weigh(id git.ID) (pack.Object, error) {
 	object, err := o.job.Objects.Get(id)
 	if !isLeftOut(object) {
 		o.bytes += object.Size
+		o.fileBytes += likelyEntryBytes(object)
 	}
-	if err == nil && o.bytes > o.MaxBytes {
+	outgrowsDisk := o.MaxFileBytes > 0 && o.fileBytes > o.MaxFileBytes
+	if err == nil && (o.bytes > o.MaxBytes || outgrowsDisk) {
 		err = errTooLarge
 	}
 	return object, err
+}
+
+func likelyEntryBytes(o pack.Object) int64 {
+	const usualCompression = 4
+	if o.Depth > 0 {
+		return o.Size / usualCompression
+	}
+	return o.Length
 }
 
 // isLeftOut spares each new snapshot pack the bulk that is as cheap to copy from where it is.

@@ -85,6 +85,8 @@ type LayerSpec struct {
 	// MaxBytes is before compression, large blobs aside. Each object takes up to [LayerHeapBytes] meanwhile.
 	MaxBytes   int64
 	MaxObjects int
+	// MaxFileBytes, unless zero, bounds an estimate of what would be written.
+	MaxFileBytes int64
 	// Format8 makes the only layer of a snapshot pack that servers of that format can read.
 	Format8  bool
 	Parallel Parallel
