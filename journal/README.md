@@ -437,7 +437,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
-1. [If the snapshot pack does not fit the disk, gc fails](bugs/open/snapshot-pack-outgrows-the-disk.md)
+1. [If the snapshot pack does not fit the disk, gc fails](bugs/fixed/snapshot-pack-outgrows-the-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)

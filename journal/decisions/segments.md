@@ -61,7 +61,8 @@ They are single runs of `kedge-lab cold`, on a machine that was busy with other 
 The full clone left 3 MB in the cache. [Before segments](cold-long-reads.md), on another history of about this size, those first bytes took 2.2, 3.4 and 2.5 s, and a full clone read 1.6 times what it sent.
 A clone of Git's history, with 3,480 pull requests pushed in between as branches, passed `git fsck`, and had exactly the 794,417 objects that its refs reach.
 
-A full clone went at 550 to 660 MB/s, short of the 800 that is wanted. One goroutine hashes and sends it, which is the likely limit. The loop has not been timed beside sealing.
+A full clone went at 550 to 660 MB/s, short of the 800 that is wanted. We took the one goroutine that hashes and sends it for the limit, [wrongly](../measurements/monorepo-at-three-sizes.md). The loop has not been timed beside sealing.
+
 ## What it deleted
 
 Trunks. Outside a large repository's segments: reversal, the search for deltas in merges of 16 MiB or more, their copies of bases, and the walk of first parents that merges shared.
