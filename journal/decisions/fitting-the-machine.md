@@ -49,7 +49,7 @@ Beside that were 5 loops, 2 creations and 2 clones a second on small ones. The h
 
 | minutes | 5 | 15 | 25 | 35 | 45 | 55 | 65 | highest sample | most anonymous memory |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| the first server, MB | 145 | 256 | 233 | 240 | 313 | 310 | 254 | 364 | 444 MiB |
+| the first server, MB | 145 | 256 | 233 | 240 | 292 | 262 | 299 | 364 | 444 MiB |
 | the second | 125 | 158 | 159 | 180 | 189 | 199 | 227 | 227 | 403 MiB |
 
 Both stayed within the budget. The first levelled off after about 20 minutes. The second crept from about 175 to 200 MB in the last half hour, and was back at 152 five minutes after the load. So an hour does not quite show that it is level.
