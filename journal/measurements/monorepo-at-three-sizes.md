@@ -51,9 +51,9 @@ With a cache of 1 GiB, on a busy machine. Go's came by `kedge import`. Django's 
 | just loaded, with the server killed | 0.17; 0.16; 0.26 | 0.21; 0.20; 0.27 |
 | after a `gc` whose server was killed at 15 s | 0.18; 0.18; 0.26 | 0.20; 0.18; 0.27 |
 | during another | 0.18; 0.18; 0.26 | 0.20; 0.21; 0.26 |
-| after it | 0.19; 0.18; 0.24 | DJAFTER |
+| after it | 0.19; 0.18; 0.24 | 0.20; 0.22; 0.29 |
 | a full clone of the default branch: MB sent; read | 327; 329 | 130; 134 |
-| `git clone --mirror`, and `git fsck` | sound, with exactly the source's 1,014,146 objects | DJFSCK |
+| `git clone --mirror`, and `git fsck` | sound; 1,014,146 objects, as in the source | sound; 910,114, as in the source |
 
 The second `gc` found nothing left to do in either. So the first may have been waiting for clones when it was killed, and those two rows test little. Django's load took 39 minutes, mostly in the client, so upkeep was never behind.
 
@@ -73,7 +73,7 @@ On 100,000 commits and 400,000 refs with 500 MiB of large blobs, a cache of 614 
 - **A `gc` leaves more than 128 MiB of unsearched segments to the primary,** where it left 512. That stays. A repository whose pushes never stop now keeps such segments unsearched.
 - **Path filters are made on up to 8 cores.** That stays, and was not timed by itself.
 - **One copy of the bases for four graphs** (a96b4270) was undone in 36f2d613. On a test's small cache the step read 13 times over, where it had read 5. The 330 s above had it.
-- **Hashing a clone's bytes while they are sent** (a96b4270) gained nothing, and was undone. In turn, on the fifth: 644, 664 and 620 MB/s without, and 627, 637 and 600 with. WINDOW
+- **Hashing a clone's bytes while they are sent** (a96b4270) gained nothing, and was undone. In turn, on the fifth: 644, 664 and 620 MB/s without, and 627, 637 and 600 with.
 
 With 190,000 of those refs deleted, `gc` took 60 s and read 2,430 MB, but its folder reached **1,060 MiB.** A server with no limit had first merged the packs, and a pack is on the disk twice while it gets its graph.
 
@@ -97,4 +97,4 @@ The bottlenecks of the misses:
   the state, the refs, the tails in two steps, and then a bucket, a row and an entry for each object in a chain. That trace was of the earlier snapshot pack. None was taken at a larger size, so the rest of the 83 MB is not explained.
 - **The first `gc`** does the upkeep that the import has outrun. Each push of 10,000 old refs has no graph, and to add one is to read the pack and its bases and to write it again: 4.5 GB were written at 30 GB.
   Only a graph that is made with the push would end that. It would make large pushes slower and need more disk for them, and was not built.
-- **A full clone:** CLONE
+- **A full clone:** it is not the hash. We now suspect the reads that may be on their way, and have not tested that. With this memory they are 13 of 2 MiB, and each takes at least 33 ms. That allows 820 MB/s, if none were ever late.
