@@ -289,6 +289,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Upkeep
 
 1. [What 30 GB showed](measurements/cold-rebuild.md) (replaced)
+1. [The monorepo at three sizes, and on two real histories](measurements/monorepo-at-three-sizes.md)
 1. [Segments and collection at 30 GB](measurements/segments-at-30-gb.md)
 1. [Large reads and upkeep on a small cache](measurements/small-cache.md)
 1. [What upkeep costs](measurements/upkeep-costs.md)
@@ -437,7 +438,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
-1. [If the snapshot pack does not fit the disk, gc fails](bugs/fixed/snapshot-pack-outgrows-the-disk.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
@@ -1132,6 +1132,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/fixed/slow-store-makes-rivals.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
 1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
+1. [If the snapshot pack does not fit the disk, gc fails](bugs/fixed/snapshot-pack-outgrows-the-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
 1. [Damage to a snapshot pack's temporary file broke the clones under way](bugs/fixed/spooled-snapshot-cut-under-clone.md)
 1. [A released copy of a hold charged an owner for a stranger's fork](bugs/fixed/stale-copy-charges-owner.md)
