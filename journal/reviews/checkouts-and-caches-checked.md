@@ -9,7 +9,8 @@ It used the real programs, with Git 2.39 and 2.56, on a busy machine, so it time
 - **[Git could commit the deletion of other folders](../bugs/open/git-drops-folders-that-it-may-not-fetch.md) after a command that seems only to read.** With `GIT_NO_LAZY_FETCH` and a stray folder outside the checkout,
   Git 2.56's `diff`, `describe --dirty` and `update-index --refresh` each rewrote the index. The next `git commit -a` deleted 54 files. Fixed for any client that may push, which now gets all trees.
 - **A fetch from a second remote failed in a sparse clone,** for four branches of five, with both Gits. The same change fixed it. Both remain in a clone that a `read` token made.
-- **[`gc` always fails if the default branch's files outgrow the cache's disk.](../bugs/fixed/snapshot-pack-outgrows-the-disk.md)** Fixed since.
+- **[`gc` always fails if the default branch's files outgrow the cache's disk.](../bugs/fixed/snapshot-pack-outgrows-the-disk.md)** Fixed since: the same trial then had no failed `gc`, push or `/readyz`.
+- **[`gc` still fails if a segment's scratch files do not fit the disk,](../bugs/open/gc-outgrows-its-loan.md)** as with 240 MB on a disk of 200. The check first took that for the same bug. The last release fails there too.
 - `kedge clone --sparse` refuses a folder whose name is not UTF-8, or has a star. Name the folder above it.
 
 ## What held
@@ -47,7 +48,7 @@ Clients pushed files of up to 120 KB, and fetched each through any server. The s
 | the same, one with no peers | 1,454 | 244 | 7 | 90 |
 | 18 of that build, all newcomers at first | 2,078 | 367 | 8 | 91 |
 
-- No acknowledged push was lost, no race had two winners, and no refused push's file was served. Apart from races, which did not record why, no honest push was refused, and an outcome was unknown only if its server was killed or paused.
+- No acknowledged push was lost, no race had two winners, and no refused push's file was served. Apart from races and stale pushes, for which the cause was not recorded, no honest push was refused, and an outcome was unknown only if its server was killed or paused.
 - 22 purges left no byte in the bucket. In six of them, the file was a race's loser that had been stored.
 - An appendix was changed or cut, or its record deleted. The fetch, `verify` and the copy each named the file, and `kedge repair` put it back. The copy did not take one that was damaged before its first pass.
 - One server had a fifth of a processor for 200 clients. It took 3,541 pushes and refused 1,705 with 503, none of which applied. Two seconds later it refused none.
