@@ -2,7 +2,7 @@
 
 Topic: refs and objects.
 
-2027-01-05. This decision stands, but [a later entry](../measurements/reads-after.md) replaces its figures, and the file is now copied, not sent by the kernel. It replaces the object lists and chunks of [an earlier entry](sending-less.md).
+2027-01-05. This decision stands, but [a later entry](../measurements/reads-after.md) replaces its figures, and the file is now copied, not sent by the kernel. It is also [read by blocks, and kept in layers](snapshot-layers.md). It replaces the object lists and chunks of [an earlier entry](sending-less.md).
 
 ## The problem
 
