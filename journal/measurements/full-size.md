@@ -86,3 +86,7 @@ With no peers the recorder ended before the load began. Its 34,749 operations ha
 
 Give such a repository a cache that holds its trees and indexes, and let its first `gc` end. Then run this again on quiet machines, with real Git on several.
 In the product: make the commit graph before any merge, count a cold server's reads by kind, and give the log's reads priority over blocks when the store throttles.
+
+Here a zone of 130 servers is cut off from second 21 to 51:
+
+![The loop while a zone is cut off from its peers](zone-cut.svg)

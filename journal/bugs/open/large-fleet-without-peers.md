@@ -9,6 +9,7 @@
 - **Fix:** Blocks now [wait in a paced line, which the log's reads pass](../fixed/blocks-starve-the-log.md). That has the figures, on 40 and 100 processes. It was not run again at full size.
   Such a server now also [builds no copy, and reads 4 MiB at a time](../../decisions/lone-servers.md). In a simulation with S3's limits, 300 then failed nothing, and the push p99 was 599 ms.
   An index that carries the last records was built, and lost.
+- **On separate machines,** 2027-01-10, [300 that started with empty disks failed 60% of pushes](../../measurements/full-size-of-format-9.md#faults) and every depth-1 clone. The store throttled 680,000 requests in 90 s. Packs still share the log's prefix.
 - **Left:** Each such server also reads every record itself, and nothing helps once those reads alone exceed the store's limit.
   The committer spaces its records to keep those reads at 1,200 a second, but counts only the servers that take pushes, and does not know a lower limit.
   With 100 processes, 60 reads a second and one push a second, a draft of the fix took up to 49 s for a push in one run, and failed one push and two clones in another.

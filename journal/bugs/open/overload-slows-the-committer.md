@@ -9,6 +9,7 @@
   A POST was never refused for overload. And a push that had waited a second for its verdict could be cut off for a later one's memory.
 - **Fix:** [A sender stays with a committer that shows progress.](../../decisions/progress.md) A POST is refused once twice the window is in progress. A waiting push does not lose its memory to its own account.
 - **Second fix:** 2027-01-10. [Credits](../../decisions/credits.md) replace the window, a refused POST keeps its connection, and a server that refuses pushes waits 0.5 s for a ping from the start.
-- **Left:** Refusals still take processor time, so an overloaded cluster finishes less than its peak. The stall is not shown to be gone: that takes separate machines.
+- **Left:** Refusals still take processor time, so an overloaded cluster finishes less than its peak.
+- **On separate machines,** [three times the peak left no outcome unknown,](../../measurements/full-size-of-format-9.md#thousands-of-pushes) and 78% of the peak was accepted. But ten minutes at 20,000 a second left 2,490 unknown, while hosts withheld processors from some servers.
 - **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
   No test shows the lower rate, since a fake clock charges nothing for a refusal.
