@@ -344,3 +344,52 @@ func TestRefusedPostKeepsItsConnection(t *testing.T) {
 		}
 	})
 }
+
+// The processors are idle, and no repository has many pushes. The store serves a third of what is offered.
+func TestFullStoreIsKeptBusyAndItsWaitsShort(t *testing.T) {
+	onRig(t, func(r *rig) {
+		const each, period = 2 * time.Millisecond, 4 * time.Second
+		var had, longest, refused, gap atomic.Int64
+		store := make(chan struct{}, 1)
+		commit := func() {
+			due := now()
+			listing, err := r.push("a", StartsPush)
+			end(listing)
+			ticket := listing
+			if err == nil {
+				ticket, err = r.push("a", ContinuesPush)
+			}
+			if err != nil {
+				refused.Add(1)
+				return
+			}
+			defer end(ticket)
+			store <- struct{}{}
+			time.Sleep(each)
+			<-store
+			had.Add(int64(each))
+			longest.Store(max(longest.Load(), int64(now()-due)))
+		}
+		gap.Store(int64(each / 3))
+		r.running.Go(func() {
+			for ; r.ctx.Err() == nil; time.Sleep(time.Duration(gap.Load())) {
+				r.running.Go(commit)
+			}
+		})
+		r.pass(period)
+		had.Store(0)
+		longest.Store(0)
+		r.pass(period)
+		r.expectShare("the store", &had, period, 1)
+		if took := time.Duration(longest.Load()); took > time.Second {
+			t.Errorf("a push waited for %v", took)
+		}
+		gap.Store(int64(2 * each))
+		r.pass(time.Second)
+		refused.Store(0)
+		r.pass(period)
+		if refused.Load() > 0 {
+			t.Errorf("%d pushes were refused after the overload", refused.Load())
+		}
+	})
+}
