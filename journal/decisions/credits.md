@@ -48,7 +48,45 @@ It needs the token of the connection's last request, only headers from a short l
 
 **A refused POST closed its connection.** Clients that post without listing then reconnected until the servers had no sockets. At 2 to 9 times 2,500 a second, the window left 156,112 outcomes unknown, and the first credits 104,871. Its body is now read, and the connection kept.
 
-FIGURES
+**Many repositories.** We first landed the four stages alone. `kedge-lab many` then showed that none of them sees a store, or work without turns, that many repositories fill together.
+So pushes that wait for anything but a turn are bounded again, by 128 for each processor or by what ends in 0.75 s. Unlike the window, that holds only while posts keep ending.
+
+| unknown outcomes; loops a second | the window | four stages | and that bound |
+|---|---|---|---|
+| 10,000 repositories on 8 cores, 6,000 offered | 0; 681 | 8,018; 387 | not run |
+| 2,000 on 2 cores, 1,500 offered | 0; 184 | 171; 121 | 0; 353. Twice more, with tests on the same cores: **8;** 137, and 0; 378 |
+
+## Figures
+
+Two servers of two cores each took `kedge-lab rate --by library`: 3,000 to 4,500 a second to find the peak, and then 12,000. That turned out to be 3.4 to 4 times the peak.
+The three builds ran side by side, and **the host withheld about a fifth of the processor time.** Each row is one run. The window is 7fa92ef0; the others are f015b19d, with all else that had landed by then, and without the bound above.
+
+| accepted a second; of the peak | the window | credits | and the cheap refusal |
+|---|---|---|---|
+| for two minutes | 1,837; 63% | 1,945; 66% | 2,343; 79% |
+| for 16 s | 1,965; 56% | 2,093; 60% | 2,491; 71% |
+| unknown outcomes, in each | 0; 0 | **88;** 0 | 0; 0 |
+| calls that left their committer | 1,225; 435 | 55; 6 | 12; 0 |
+
+| target | |
+|---|---|
+| 90% of the peak | **Missed,** as above. An earlier run on a calmer host kept 2,700 to 3,300 of about 3,600 at 10,000 offered, without the cheap refusal. With pushes of 12 KB, 7,200 offered kept 2,608 to 2,732, where 2,700 was the most that had been tried. |
+| no outcome unknown | Met by the last build on one repository, by a library, by posts alone, by Git and with 12 KB. The 88 came at the end of that run, when all three builds slowed. |
+| refusals within 50 ms | **Missed.** Their p99 by intervals was 54 to 640 ms over two minutes, and 60 to 470 over 16 s. The window's was no worse over two minutes. The generator's own lag was 20 to 61, and the slowest are probably starts that the entrance times out. |
+| normal in 2 s | After 16 s, none was refused from 2 s on, though the p99 needed 8 s. **After two minutes none of the builds recovered in the 8 s that were left.** We did not find whether that was the host or a backlog of upkeep. |
+| Git, which connects for each push | **Missed.** At 9,000 offered it kept 1,000 to 2,000 of 3,000, and 43,187 connections failed. The window did the same. |
+
+Up to 230 fetches a run failed with any build; we did not trace them. Nothing was run on separate machines.
+
+**At 250 pushes a second** with bursts, on eight servers and the small repository, no request failed in six runs of 10 s.
+
+| ms, in three runs each | the window | credits and parcels |
+|---|---|---|
+| the loop's p50 | 96, 97, 93 | 96, 98, 94 |
+| its p99 | 152, 150, 143 | 152, 163, 153 |
+| the slowest loop through other servers, with the committer paused | 203, 231, 222 | **228, 264, 252** |
+
+So the failover is within its 300 ms, but about 30 ms slower in each pair. We do not know why, nor whether this change caused it.
 
 ## Patience
 
@@ -59,10 +97,11 @@ Ending the overload itself after 2 s failed a test: the patience lapsed in the m
 
 ## What it deleted
 
-The window's rate and its decay, its rules for waves, for hopeless windows and for the backlog of an outage, and the count of runnable goroutines. It is no shorter: the window had 211 lines, and `credit.go` has about 200, beside 77 for the cheap refusal.
+The decay of the window's rate, its rules for waves, for hopeless windows and for the backlog of an outage, and the count of runnable goroutines. It is no shorter: the window had 211 lines, and `credit.go` has about 250, beside 77 for the cheap refusal.
 A burst still has an allowance of its own, and so have the pushes that an outage leaves.
 
 ## Wrong guesses
 
+- That late ticks would show an overload of many repositories. We did not run that load until the last hour.
 - That whatever is in progress when nobody waits for a processor has been stalled by the store. So it is after each batch of starts, and the allowance then grew with the overload. It now counts only after half a second with no backlog.
 - That a test could bring about a refusal with a budget of 32 MiB. The test's real heap passed that, and it failed in CI.
