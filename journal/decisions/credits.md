@@ -76,7 +76,7 @@ The three builds ran side by side, and **the host withheld about a fifth of the 
 | normal in 2 s | After 16 s, none was refused from 2 s on, though the p99 needed 8 s. **After two minutes none of the builds recovered in the 8 s that were left.** We did not find whether that was the host or a backlog of upkeep. |
 | Git, which connects for each push | **Missed.** At 9,000 offered it kept 1,000 to 2,000 of 3,000, and 43,187 connections failed. The window did the same. |
 
-Up to 230 fetches a run failed with any build; we did not trace them. Nothing was run on separate machines.
+Up to 230 fetches a run failed with any build; we did not trace them. [The run on separate machines](../measurements/full-size-of-format-9.md#thousands-of-pushes) has its own entry.
 
 **At 250 pushes a second** with bursts, on eight servers and the small repository, no request failed in six runs of 10 s.
 
