@@ -49,7 +49,7 @@ When a third of 90 such servers were killed, and returned with empty disks, no o
 
 ## What lost
 
-**An index that carries the last seconds of records,** so that one read brings a server up to date. It is built in 6a459a4d, on the branch `wip-index-keeps-records`, for committers with no peers.
+**An index that carries the last seconds of records,** so that one read brings a server up to date. It is built in 6a459a4d, for committers with no peers.
 
 | 100 servers, once each | reads of records a second | MB a second from the index | push p99, ms | failed |
 |---|--:|--:|--:|--:|
