@@ -29,3 +29,27 @@ Of this session's changes to the loop, only [the cold clone's](../decisions/hash
     kedge-lab load --cluster LOADED/kedge/cluster.json --scale reference --seed 90611 --commits 10000 --refs 20000
     kedge-lab bench --start KEDGE --scale reference --seed 90611 --dir COPY --commits 10000 --refs 20000 --full-clone-every 0 --git-loops 0 --tier reference --warm-up 7s --duration 10s
     kedge-lab tail --start KEDGE --dir EMPTY --tier reference --dev-arg=--idle-after=2s --count 150 --rate 100 --idle 4s --sample 150
+
+## The defaults, real Git and a pause
+
+b24316cf ran in turn with the release, with `--nginx /usr/sbin/nginx` added. The host withheld more than before: 0.4 to 11 processor-seconds in a run. Nothing failed, and no answer was wrong.
+
+| behind nginx | f9f247db | b24316cf | target | bottleneck |
+|---|---|---|---|---|
+| loop p50, ms | 153*, 145, 137 | 133, 128, 130 | 102 **missed** | The floor is 95, [since the redirect reads](../decisions/redirect-at-once.md). What nginx adds was not traced. |
+| loop p99 | 368*, 265, 205 | 233, 169, 195 | 145 **missed** | Small loops' was 217, 163 and 185. |
+| server cores | 6.94*, 5.69, 4.92 | 4.87, 4.69, 4.70 | 3 **missed** | As above, with two more reads in a loop. |
+| $ an hour | 2.29*, 2.32, 2.33 | 2.93, 2.90, 2.95 | 3.20 met | |
+| a first push, p50 | 178, 178, 176 | 95, 95, 95 | 85 **missed** | Six calls in turn take 84. |
+| a cold small clone, p50 | 48.8, 49.3, 48.8 | 49.8, 49.3, 48.8 | 50 met | |
+
+| b24316cf alone, with `--own-connections` | | target |
+|---|---|---|
+| real Git beside the load (`--git-loops 4`, 7 s, 26 to 39 loops): p50; p99 | 323, 314, 327; 449, 382, 361 | |
+| the generator in those runs: p50; p99 | 104, 100, 100; 195, 140, 140 | |
+| the slowest loop through other servers, with the committer paused for 3 s of 6 | 383, 332, 268* | 300 **missed**, not traced |
+| $ an hour in those runs | 3.29, 3.49, 3.50* | |
+
+\* No result: the generator began requests 10 to 12 ms late at p99.
+
+Not run again: the fast store, a killed committer, real Git on the older builds, and 1c945b5 behind nginx.
