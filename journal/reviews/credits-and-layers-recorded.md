@@ -30,7 +30,7 @@ All ran with Git 2.56 on four shared cores, mostly beside CI, at a load of 30 to
 | scripts | build | result |
 |---|---|---|
 | The 241 of fixed faults | 81a3fe30 | 238 held. `replayed-call-stops-pushes` and `restore-at-every-write` had not yet been adapted, and the adaptation of `restored-bucket` was wrong. As below, all three held on 36f2d613. |
-| The same | 688eaf68 | 238 held, and `leaked-intents` had not ended. Two broke while they loaded their data, with eight at once and two recorders on the four cores. In `bundles-of-many-refs` a push of 200,000 refs lost its answer; run again, it held. The load of `full-clone-reads-before-it-sends` passed its 400 s, and was not run again. That whole script had taken 307 s on 81a3fe30. |
+| The same | 688eaf68 | 239 held. Two broke while they loaded their data, with eight at once and two recorders on the four cores. In `bundles-of-many-refs` a push of 200,000 refs lost its answer; run again, it held. The load of `full-clone-reads-before-it-sends` passed its 400 s, and was not run again. That whole script had taken 307 s on 81a3fe30. |
 | The 31 of known bugs | 81a3fe30 | 22 held, and 6 showed. In three more no server became ready. Those had the same ports, in the range that CI's tests use, and held on 36f2d613 once CI had ended. |
 | The same | 889642a2 | 25 held, and the same 6 showed. |
 
