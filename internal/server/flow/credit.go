@@ -27,52 +27,11 @@ const (
 	timedTicks    = 16
 )
 
-// The pushes of many repositories can fill the store, or the server's work that takes no turns, though no committer has many. So those that
-// wait for anything but a turn are bounded too: by burstPerPlace for each processor, or by as many posts as end in crowdTime.
-// That holds only once posts have been ending for steadyTime with no gap of silenceTime, since silence only delays.
-const (
-	crowdTime   = 750 * time.Millisecond
-	steadyTime  = time.Second
-	silenceTime = 250 * time.Millisecond
-	// The credit halves crowdSteps times before twice as many wait.
-	crowdSteps = 16
-)
-
-// A stream is the ends of pushes' posts.
-type stream struct {
-	// ended counts those of the period that began at since, and before those of the last.
-	ended, before int
-	since         time.Duration
-	// They have been ending from first to last.
-	first, last time.Duration
-}
-
-func (s *stream) noteEnd() {
-	at := now()
-	if at-s.since >= crowdTime {
-		s.ended, s.before, s.since = 0, s.ended, at
-	}
-	s.ended++
-	if at-s.last > silenceTime {
-		s.first = at
-	}
-	s.last = at
-}
-
-func (s *stream) credit(waiting, least int) credit.Credit {
-	if s.last-s.first < steadyTime || now()-s.last > silenceTime {
-		return credit.Full
-	}
-	allowed := int64(max(least, s.before))
-	return credit.Of(int64(waiting), allowed, allowed/crowdSteps)
-}
-
 // A ledger admits small pushes by their [credit.Credit], and works out that of the processors.
 // A push with no credit is turned away at once, since a wait would take memory and serve no more of them. It is guarded by Controller.mu.
 type ledger struct {
 	// balance is what the pushes that were turned away have earned.
 	balance credit.Credit
-	ends    stream
 	// queued counts the requests that are waiting for a turn at a processor, as of queuedAt.
 	queued   int
 	queuedAt time.Duration
@@ -188,7 +147,6 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 		return cost.ErrBusy
 	}
 	t.isPush = true
-	t.isPost = t.isPost || stage == ContinuesPush
 	t.countPushingLocked(1)
 	return nil
 }
@@ -196,7 +154,7 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 // refusesLocked reports whether a push cannot begin, with what it earns and what earlier ones have left. If it can, it pays only if it begins now.
 func (c *Controller) refusesLocked(a *account, stage Stage, ofLog credit.Credit, begins bool) bool {
 	l := &c.ledger
-	own := min(c.creditLocked(), l.ends.credit(c.root.pushing.requests-l.queued, burstPerPlace*c.queues[processors].places))
+	own := c.creditLocked()
 	earned := min(own, ofLog)
 	if stage == ContinuesPush {
 		earned *= listedFactor
@@ -224,9 +182,6 @@ func (t *Ticket) endPushLocked() {
 	if t.isPush {
 		t.isPush = false
 		t.c.ledger.noteEnd()
-		if t.isPost {
-			t.c.ledger.ends.noteEnd()
-		}
 		t.countPushingLocked(-1)
 	}
 }

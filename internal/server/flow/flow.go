@@ -98,7 +98,7 @@ type Controller struct {
 // New returns a Controller for this machine's processors.
 func New(config Config) *Controller {
 	c := &Controller{config: config, root: newAccount(nil, ""), heap: heapWatch{read: readHeap}}
-	c.ledger = ledger{ends: stream{since: now(), first: now(), last: now()}, lastCalm: now(), lastBusy: now(), overloadedUntil: now()}
+	c.ledger = ledger{lastCalm: now(), lastBusy: now(), overloadedUntil: now()}
 	c.urgent = newAccount(c.root, "upkeep")
 	c.leisurely = newAccount(c.root, anonymous)
 	c.queues = [queueCount]*queue{

@@ -128,7 +128,6 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			_ = conn.Close()
 		}
 	}()
-	t.isPost = r.Method == http.MethodPost
 	if stage.isOfPush() && t.c.config.Credit != nil {
 		t.credit = t.c.config.Credit(r.URL.Path)
 	}

@@ -31,7 +31,6 @@ type Ticket struct {
 	arrived time.Duration
 	// credit is that of the repository, if the request is of a push.
 	credit credit.Credit
-	isPost bool
 	// large, unless zero, is the pool that it uses in place of largeMemory.
 	large  poolKind
 	ctx    context.Context
