@@ -10,7 +10,7 @@
 - **Fix:** [A sender stays with a committer that shows progress.](../../decisions/progress.md) A POST is refused once twice the window is in progress. A waiting push does not lose its memory to its own account.
 - **Second fix:** 2027-01-10. [Credits](../../decisions/credits.md) replace the window, a refused POST keeps its connection, and a server that refuses pushes waits 0.5 s for a ping from the start.
 - **Left:** Refusals still take processor time, so an overloaded cluster finishes less than its peak.
-  [A refusal's p99 is over 50 ms, and a long overload was slow to clear.](../../decisions/credits.md#figures) One starved run of many repositories left 8 outcomes unknown.
+  [A refusal's p99 is over 50 ms, and a long overload was slow to clear.](../../decisions/credits.md#figures)
 - **On separate machines,** [three times the peak left no outcome unknown,](../../measurements/full-size-of-format-9.md#thousands-of-pushes) and 78% of the peak was accepted. But ten minutes at 20,000 a second left 2,490 unknown, while hosts withheld processors from some servers.
 - **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
   No test shows the lower rate, since a fake clock charges nothing for a refusal.
