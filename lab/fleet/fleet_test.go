@@ -32,9 +32,10 @@ type setting struct {
 	servers, machines, remote      int
 	story                          string
 	warmUp, faultAt, duration      time.Duration
+	faultTime, writeDelay          time.Duration
 	pushes                         float64
 	logLevel, prefixReads          int
-	ownConnections                 bool
+	ownConnections, peerless       bool
 	files, commits, refs, branches int
 	bulkMiB                        int64
 }
@@ -45,7 +46,10 @@ func init() {
 	flag.IntVar(&asked.servers, "servers", 0, "how many to run; without it, a small fleet runs briefly")
 	flag.IntVar(&asked.machines, "machines", 39, "how many links they share")
 	flag.IntVar(&asked.remote, "remote", 0, "how many of them are remote, 70 ms away")
-	flag.StringVar(&asked.story, "story", "steady", "steady, power, zone, pause, restart or peerless")
+	flag.StringVar(&asked.story, "story", "steady", "steady, power, zone, pause, restart or slow")
+	flag.BoolVar(&asked.peerless, "peerless", false, "no server reaches another")
+	flag.DurationVar(&asked.writeDelay, "write-delay", 2*time.Second, "how much longer writes take in the story slow")
+	flag.DurationVar(&asked.faultTime, "fault-time", 20*time.Second, "how long the fault lasts")
 	flag.DurationVar(&asked.warmUp, "warm-up", 3*time.Second, "how long to run before measuring")
 	flag.DurationVar(&asked.faultAt, "fault-at", 11*time.Second, "when to strike; bursts come 4 s after the warm-up begins, and every 10 s")
 	flag.DurationVar(&asked.duration, "duration", 30*time.Second, "how long to measure")
@@ -63,7 +67,6 @@ func init() {
 const (
 	repo            wal.Repo = "acme/app"
 	zones                    = 3
-	faultTime                = 20 * time.Second
 	remoteRoundTrip          = 70 * time.Millisecond
 )
 
@@ -105,7 +108,7 @@ func (f *fleet) isRemote(i int) bool { return i >= f.servers-f.remote }
 func (f *fleet) start(i int) {
 	links := &f.links[i%f.machines]
 	h := newHost(&f.network, addressOf(i), &links[0], &links[1])
-	if f.story == "peerless" {
+	if f.peerless {
 		h.side.Store(int32(i + 1))
 	}
 	if f.isRemote(i) {
@@ -170,7 +173,7 @@ func (f *fleet) fault() (victims []int, strike func()) {
 			for _, i := range zone {
 				f.nodes[i].kill()
 			}
-			time.Sleep(faultTime)
+			time.Sleep(f.faultTime)
 			for _, i := range zone {
 				f.start(i)
 			}
@@ -184,7 +187,7 @@ func (f *fleet) fault() (victims []int, strike func()) {
 			for _, i := range zone {
 				f.nodes[i].side.Store(2)
 			}
-			time.Sleep(faultTime)
+			time.Sleep(f.faultTime)
 		}
 	case "pause":
 		committer := f.committer()
@@ -192,12 +195,18 @@ func (f *fleet) fault() (victims []int, strike func()) {
 			go f.cluster.Repack(f.Context(), string(repo)) // The pause may end it.
 			time.Sleep(100 * time.Millisecond)
 			f.nodes[committer].paused.Store(true)
-			time.Sleep(faultTime)
+			time.Sleep(f.faultTime)
 			f.nodes[committer].paused.Store(false)
 		}
 	case "restart":
 		return nil, f.restartByTenths
-	case "steady", "peerless":
+	case "slow":
+		return nil, func() {
+			f.slowWrite.Store(int64(f.writeDelay))
+			time.Sleep(f.faultTime)
+			f.slowWrite.Store(0)
+		}
+	case "steady":
 	default:
 		f.Fatalf("there is no story %q", f.story)
 	}

@@ -54,6 +54,8 @@ type network struct {
 	// hosts has the latest at each address.
 	hosts sync.Map
 	bill  *bill
+	// slowWrite is added to the time of each write to the store.
+	slowWrite atomic.Int64
 }
 
 // A host is one run of a server, or else all the clients. It is the listener of its port, and its transport for gossip.

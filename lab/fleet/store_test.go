@@ -50,6 +50,7 @@ func (s store) exchange(ctx context.Context, call buckettest.Call, apply func() 
 	switch call.Op {
 	case buckettest.Put, buckettest.Swap:
 		half = oneWay + time.Duration(tier.Write)/2
+		half += time.Duration(s.host.slowWrite.Load()) / 2
 	case buckettest.Delete:
 		half = oneWay / 20 // A batch is one call for each key.
 	default:
