@@ -312,7 +312,7 @@ func (f *File) Prefetch(start, end int64) { f.prefetch(start, end, func() {}) }
 
 // PrefetchAll is Prefetch of the whole file, a stripe in each gap, for as long as it is wanted.
 func (f *File) PrefetchAll(gap time.Duration, wanted func() bool) {
-	if gap == 0 || f.link.Size <= stripeBytes {
+	if gap == 0 || f.link.Size <= stripeBytes || f.store.config.Peers.Isolated() {
 		f.Prefetch(0, f.link.Size)
 		return
 	}
@@ -394,7 +394,7 @@ func (f *File) load(ctx context.Context, first, stop int, l lane, n need, use fu
 	if f.isThrottled() {
 		width = 1 // Each read then brings the next stripes too.
 	}
-	return eachStripe(ctx, f.link, width, f.base, first, stop, func(ctx context.Context, first, stop int) error {
+	return f.store.eachStripe(ctx, f.link, width, f.base, first, stop, func(ctx context.Context, first, stop int) error {
 		var last *flight
 		for i := first; i < stop; {
 			start, end := f.link.Chunk(i)

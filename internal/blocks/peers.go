@@ -40,6 +40,7 @@ var (
 // Peers is what a Store needs of a [cluster.Cluster].
 type Peers interface {
 	Self() cluster.Member
+	Isolated() bool
 	Stream(ctx context.Context, from cluster.Member, name string, body []byte) (io.ReadCloser, error)
 	HandleStream(name string, handler func(ctx context.Context, from cluster.Member, body []byte, w io.Writer) error)
 }

@@ -36,6 +36,8 @@ import (
 const (
 	// A stripe is the blocks that have one owner, and the most of a [File] that is asked for at once.
 	stripeBytes = bucket.StripeBytes
+	// A server that reaches no peer has no owner to ask, and may be one of hundreds that all read the same. The store counts requests, so it reads loneStripeBytes.
+	loneStripeBytes = 4 * stripeBytes
 	// maxStripes is how many of them one caller waits for at a time.
 	maxStripes = 16
 	// keepTime is how long bytes are kept that no replica names. It outlasts the gap between a busy
@@ -186,7 +188,7 @@ func (s *Store) Read(ctx context.Context, link bucket.Link, via Route) ([]byte, 
 		return s.readPiece(ctx, link, forLog, via)
 	}
 	data := make([]byte, link.Size)
-	err := eachStripe(ctx, link, maxStripes, 0, 0, len(link.Sums), func(ctx context.Context, first, end int) error {
+	err := s.eachStripe(ctx, link, maxStripes, 0, 0, len(link.Sums), func(ctx context.Context, first, end int) error {
 		piece := link.Slice(first, end)
 		part, err := s.readPiece(ctx, piece, forRequest, via)
 		copy(data[piece.Offset-link.Offset:], part)
@@ -244,10 +246,18 @@ func (s *Store) fetch(ctx context.Context, turn *bucket.Turn, c call, l lane, vi
 	return data, c.Piece.Check(data)
 }
 
+// stripeBytes returns the most that is read at once.
+func (s *Store) stripeBytes() int64 {
+	if s.config.Peers.Isolated() {
+		return max(min(loneStripeBytes, s.laneBytes/2/stripeBytes*stripeBytes), stripeBytes)
+	}
+	return stripeBytes
+}
+
 // eachStripe runs load, width at a time, for the parts of a range of chunks that lie in one stripe.
 // The link's first chunk has the number base in its file.
-func eachStripe(ctx context.Context, link bucket.Link, width, base, first, end int, load func(ctx context.Context, first, end int) error) error {
-	step := max(1, int(stripeBytes/link.ChunkBytes()))
+func (s *Store) eachStripe(ctx context.Context, link bucket.Link, width, base, first, end int, load func(ctx context.Context, first, end int) error) error {
+	step := max(1, int(s.stripeBytes()/link.ChunkBytes()))
 	stop := func(i int) int { return min(end, i+step-(base+i)%step) }
 	// After its context has ended, a load can still succeed with what is here.
 	if stop(first) == end || ctx.Err() != nil {

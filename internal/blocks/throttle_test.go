@@ -324,3 +324,17 @@ func TestRecordsOfAFleetWithoutPeersAreReadInTime(t *testing.T) {
 	missed := missedBy(20)
 	knownbug.ShowsIf(t, "large-fleet-without-peers", missed > 0, fmt.Sprintf("%d reads of records failed or took over %v", missed, pushTime))
 }
+
+func TestServerWithoutPeersReadsALongFileInFewRequests(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		s.isolated = true
+		file := s.open(w.put(4*loneStripeBytes, blockBytes))
+		must(0, file.read(t.Context(), 1, 2))
+		if read := s.readBytes.Load(); read != blockBytes {
+			t.Errorf("%d bytes were read for one block", read)
+		}
+		if !bytes.Equal(must(file.Map(t.Context())), file.data) || s.reads.Load() != 6 {
+			t.Errorf("it took %d reads, want one for the block, two around it, and three more", s.reads.Load())
+		}
+	})
+}

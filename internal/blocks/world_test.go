@@ -52,7 +52,8 @@ type server struct {
 	// answer, unless nil, stands for every peer.
 	answer func(context.Context, io.Writer) error
 	// cutOff says that its pings get no answer.
-	cutOff bool
+	cutOff   bool
+	isolated bool
 	// pingTime is how long they take otherwise.
 	pingTime time.Duration
 	// before, unless nil, runs ahead of each read of the bucket, and may block or fail it.
@@ -142,6 +143,7 @@ func (s *server) neighbours() []cluster.Member {
 }
 
 func (s *server) Self() cluster.Member   { return s.self }
+func (s *server) Isolated() bool         { return s.isolated }
 func (s *server) Suspect(cluster.Member) { s.suspected.Add(1) }
 
 func (s *server) HandleStream(string, func(context.Context, cluster.Member, []byte, io.Writer) error) {

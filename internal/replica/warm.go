@@ -64,7 +64,8 @@ func (w *warmer) isInDemand() bool {
 	return w.requests > demandRequests && time.Since(w.last) < demandGap
 }
 
-// warmIfDue spends the steps that have been earned. Those that find nothing to read are lost.
+// warmIfDue spends the steps that have been earned. Those that find nothing to read are lost, and so are those of a
+// server that reaches no peer. Hundreds of such servers would each read their copies from the bucket, beside the log.
 func (w *warmer) warmIfDue() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -73,6 +74,9 @@ func (w *warmer) warmIfDue() {
 	}
 	steps := w.steps
 	w.steps = 0
+	if w.set.config.Peers.Isolated() {
+		return
+	}
 	w.warming = w.tasks.Go(func() {
 		_ = guard.Run(func() error { w.warm(steps); return nil }) // Requests read what it has not.
 		w.mu.Lock()

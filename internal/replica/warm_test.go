@@ -52,6 +52,23 @@ func TestReplicaInDemandBuildsItsCopyAsRequestsPayForIt(t *testing.T) {
 	})
 }
 
+type cutOff struct{ replica.Peers }
+
+func (cutOff) Isolated() bool { return true }
+
+func TestServerWithoutPeersBuildsNoCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		writer := start(t, store)
+		reader := startAmong(t, store, 0, cutOff{start(t, store).peers})
+		writer.push(newBlob(1, warmedBytes))
+		reader.ask(100, time.Second)
+		if read := reader.blockBytesRead(); read > 0 {
+			t.Errorf("%d bytes were read", read)
+		}
+	})
+}
+
 func TestCopyThatDoesNotFitIsNotBegun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := buckettest.NewMemory()

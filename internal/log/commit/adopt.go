@@ -201,7 +201,7 @@ func (r *readMarker) apply(m *machine) {
 		return
 	}
 	var found arrival
-	from := &marker{key: r.key, open: len(r.proposals)}
+	from := &marker{key: r.key, open: len(r.proposals), written: m.now}
 	deadline := m.now.Add(m.writes.time*yieldWrites + busyGap)
 	for _, p := range r.proposals {
 		found.requests = append(found.requests, &request{proposal: p, origin: adopted, marker: from, deadline: deadline})

@@ -50,7 +50,7 @@ type marker struct {
 	key string
 	// open counts the proposals that are not known to be in the log.
 	open int
-	// written is when it was stored, by our clock.
+	// written is when it was stored or found, by our clock.
 	written time.Time
 }
 
@@ -97,10 +97,17 @@ type writeMarker struct {
 	err  error
 }
 
+// announcesAtOnce is true of a server that reaches no peer, and is not in the lead. It announces beside its own
+// attempt. If it first waited to lose, a push would take five or six writes in turn, where it takes three.
+func (m *machine) announcesAtOnce() bool {
+	leads := m.contest.winning() && m.contest.justWon()
+	return !leads && m.head.Version != bucket.Absent && m.isolated()
+}
+
 // announce leaves the waiting proposals in the bucket. The committer keeps
 // them too, in case nobody is there to adopt them.
 func (m *machine) announce() {
-	if m.contest.losses == 0 {
+	if m.contest.losses == 0 && !m.announcesAtOnce() {
 		return // The store is failing. There is no winner.
 	}
 	m.waiting.requeue((*batch).stored) // Their proposers then send what can be announced.
@@ -141,6 +148,7 @@ func (w *writeMarker) apply(m *machine) {
 		return
 	}
 	w.marker.written = m.now
+	m.announcer.spend(w.marker)
 	// A server that wins no swap has little else from which to tell a slow winner from none.
 	m.contest.timed(w.took, len(w.body))
 	m.writes.time = max(minWriteTime, (m.writes.time+min(w.took, 4*m.writes.time))/2)
@@ -183,11 +191,16 @@ func (a *announcer) finished(r *request) {
 	case r.marker == nil:
 	case r.result.err == nil:
 		r.marker.open--
-		if r.marker.open == 0 {
-			a.spent = append(a.spent, r.marker.key)
-		}
+		a.spend(r.marker)
 	case r.origin == adopted && !errors.Is(r.result.err, ErrBusy):
 		delete(a.adopted, r.marker.key)
+	}
+}
+
+// spend leaves a marker that is still being written, or that write could land after the deletion.
+func (a *announcer) spend(m *marker) {
+	if m.open == 0 && !m.written.IsZero() {
+		a.spent = append(a.spent, m.key)
 	}
 }
 

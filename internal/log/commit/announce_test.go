@@ -124,10 +124,14 @@ func TestNewcomerCommitsForItselfOnceACrowdHasGone(t *testing.T) {
 				gone.Close()
 				time.Sleep(c.after)
 				newcomer.peerless.Store(c.peerless)
-				var announced atomic.Bool
+				var announced, yielded atomic.Bool
+				begun := time.Now()
 				newcomer.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
 					if call.Op == buckettest.Put && wal.IsMarkerKey(call.Key) {
 						announced.Store(true)
+					}
+					if call.Op == buckettest.Swap && newcomer.swaps.Load() == 1 {
+						yielded.Store(time.Since(begun) > c.delay+4*writeTime)
 					}
 					if call.Op == buckettest.Put || call.Op == buckettest.Swap {
 						time.Sleep(c.delay)
@@ -135,8 +139,8 @@ func TestNewcomerCommitsForItselfOnceACrowdHasGone(t *testing.T) {
 					return apply()
 				}
 				newcomer.submit(newProposal())
-				if announced.Load() != c.yields {
-					w.Errorf("announced: %v, want %v", announced.Load(), c.yields)
+				if announced.Load() != c.peerless || yielded.Load() != c.yields {
+					w.Errorf("announced: %v, want %v; yielded: %v, want %v", announced.Load(), c.peerless, yielded.Load(), c.yields)
 				}
 				clear(gone.committers) // Closing leaves them.
 			})
@@ -312,4 +316,27 @@ func TestWinnerThatCannotListStillAdopts(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMarkerThatLandsAfterItsOwnSwapIsDeleted(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		a := w.servers[0]
+		a.submit(newProposal())
+		time.Sleep(2 * linger)
+		a.peerless.Store(true)
+		var markers atomic.Int64
+		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put && wal.IsMarkerKey(call.Key) {
+				markers.Add(1)
+				time.Sleep(5 * writeTime)
+			}
+			return apply()
+		}
+		a.submit(newProposal())
+		a.submit(newProposal()) // It leads by now.
+		time.Sleep(time.Second)
+		if left := must(bucket.ListAll(w.Context(), w.bucket, wal.MarkerPrefix)); markers.Load() != 1 || len(left) > 0 {
+			w.Errorf("%d markers were written and %d are left, want one and none", markers.Load(), len(left))
+		}
+	})
 }

@@ -17,7 +17,11 @@ const maxRecordWrites = 8
 
 // mayCarry is false if this server commits for a crowd, or may be joining one. Were a newcomer
 // to swap at once, it would often win, and so would each of the others. All of them would then adopt.
-func (m *machine) mayCarry() bool { return !m.announcer.forCrowd(m.contest) && !m.intrudes(m.head) }
+// A slow store spaces a crowd's records by itself, and its pushes have no write to spare.
+func (m *machine) mayCarry() bool {
+	spacedBySwaps := m.writes.slow() && m.announcer.recordGap() <= m.writes.time
+	return (spacedBySwaps || !m.announcer.forCrowd(m.contest)) && !m.intrudes(m.head)
+}
 
 // intrudes reports whether this server is new to the contest and has no peer, and a head shows
 // that another has just been committing. A clock that is wrong costs only a race, or a yield.

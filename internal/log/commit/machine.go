@@ -157,6 +157,9 @@ func (m *machine) isIdle() bool { return !m.waiting.any() && !m.swapping && m.wa
 
 // advance starts everything that can start.
 func (m *machine) advance() {
+	if m.waiting.any() && m.announcesAtOnce() {
+		m.announce()
+	}
 	switch {
 	case !m.hasWork() && !m.announcer.keepsSwapping(m.contest):
 	case m.contest.yielding():

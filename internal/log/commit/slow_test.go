@@ -75,12 +75,13 @@ func TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps(t *testing.T
 	})
 }
 
-// A push that is announced takes four or five writes, where one that is forwarded takes one or two.
+// A push that is announced takes up to three writes, where one that is forwarded takes one or two.
 func TestServerWithoutPeersCommitsInTimeWhereOthersDo(t *testing.T) {
-	if err := commitWithoutPeers(t, 2500*time.Millisecond); err != nil {
-		t.Error(err)
+	for _, write := range []time.Duration{2500 * time.Millisecond, 3500 * time.Millisecond} {
+		if err := commitWithoutPeers(t, write); err != nil {
+			t.Errorf("at %v a write: %v", write, err)
+		}
 	}
-	knownbug.ShowsAs(t, "no-peers-on-a-slow-store", commitWithoutPeers(t, 3500*time.Millisecond), "is not in the log")
 }
 
 // The committer is paused for half a second, just as a push is sent to it.
