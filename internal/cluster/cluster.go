@@ -148,6 +148,7 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	c.answering, c.stopAnswering = context.WithCancel(running)
 	config.OnReachable(http.HandlerFunc(c.accept))
 	c.tasks.Go(func() { c.renewIdentity(running) })
+	c.tasks.Go(func() { c.roster.settle(running) })
 	met := make(chan struct{})
 	c.tasks.Go(func() { finder{c}.discover(running, sync.OnceFunc(func() { close(met) })) })
 	probes := prober{c, time.NewTicker(probeTurnInterval)}
@@ -196,6 +197,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 	if config.BeforeCall != nil {
 		c.beforeCall = config.BeforeCall
 	}
+	c.roster.self.NewUntil = settleTime().Unix()
 	c.hints = newHints(config.OnHint, c.roster.doubt)
 	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
 	c.Handle(pingCall, c.answerPing)
@@ -219,8 +221,8 @@ func (c *Cluster) Remote() bool { return c.roster.ownStatus().remote() }
 // or not they are ranked. The slice is shared and must not be changed.
 func (c *Cluster) Members() []Member { return c.roster.ranking().members }
 
-// Neighbours returns this server and the peers of its zone that are fit for work, by name. This
-// server is there even when it is not. The slice is shared and must not be changed.
+// Neighbours returns this server and the peers of its zone that are fit for work, by name. Newcomers may be
+// left out, but never this server. The slice is shared and must not be changed.
 func (c *Cluster) Neighbours() []Member { return c.roster.ranking().neighbours }
 
 // Rank returns the servers that can work on the repository, the preferred one

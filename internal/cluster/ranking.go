@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -19,6 +20,8 @@ type ranking struct {
 	neighbours []Member
 	candidates []candidate
 	isolated   bool
+	// expires, unless zero, is when a newcomer settles, in Unix seconds.
+	expires int64
 
 	mu     sync.RWMutex
 	orders map[string]order
@@ -28,6 +31,7 @@ type candidate struct {
 	member Member
 	seed   uint64
 	warm   []repoTag
+	spared bool
 }
 
 // An order is the candidates by preference for one repository.
@@ -39,27 +43,50 @@ func newRanking(self status, reachable []status, isolated bool) *ranking {
 	r := &ranking{isolated: isolated, orders: make(map[string]order)}
 	all := append(reachable, self)
 	slices.SortFunc(all, func(a, b status) int { return strings.Compare(a.Name, b.Name) })
-	anyNear := slices.ContainsFunc(all, func(s status) bool { return s.fit() && !s.remote() })
+	now := time.Now()
+	r.expires = nextSettling(all, now)
+	var near, remote, zone []status
 	for _, s := range all {
 		r.members = append(r.members, s.member())
-		fit := s.fit()
-		if fit && (!anyNear || !s.remote()) {
-			r.candidates = append(r.candidates, newCandidate(s))
+		switch {
+		case !s.fit():
+		case s.remote():
+			remote = append(remote, s)
+		default:
+			near = append(near, s)
 		}
-		if s.Name == self.Name || (fit && s.Zone == self.Zone) {
+		if s.Name == self.Name || (s.fit() && s.Zone == self.Zone) {
+			zone = append(zone, s)
+		}
+	}
+	ranked := near
+	if len(near) == 0 {
+		ranked = remote
+	}
+	isSpared := spared(ranked, now)
+	for _, s := range ranked {
+		r.candidates = append(r.candidates, newCandidate(s, isSpared(s)))
+	}
+	isSpared = spared(zone, now)
+	for _, s := range zone {
+		if s.Name == self.Name || !isSpared(s) {
 			r.neighbours = append(r.neighbours, s.member())
 		}
 	}
 	if len(r.candidates) == 0 {
-		r.candidates = []candidate{newCandidate(self)}
+		r.candidates = []candidate{newCandidate(self, false)}
 	}
 	r.members = slices.Clip(r.members)
 	r.neighbours = slices.Clip(r.neighbours)
 	return r
 }
 
-func newCandidate(s status) candidate {
-	return candidate{member: s.member(), seed: hashName(s.Name), warm: s.Warm}
+func (r *ranking) isCurrent() bool {
+	return r != nil && (r.expires == 0 || time.Now().Unix() < r.expires)
+}
+
+func newCandidate(s status, spared bool) candidate {
+	return candidate{member: s.member(), seed: hashName(s.Name), warm: s.Warm, spared: spared}
 }
 
 func (r *ranking) order(repo string) order {
@@ -81,18 +108,25 @@ func (r *ranking) order(repo string) order {
 
 // rendezvous sorts candidates by a hash of their name and the repository's. A
 // score does not depend on the other candidates, so one that comes or goes
-// leaves the rest in the same order.
+// leaves the rest in the same order. Roles go to the first and to the last, so those who are spared go in the middle.
 func rendezvous(candidates []candidate, repo string) order {
 	type scored struct {
 		score uint64
 		index int
 	}
 	seed, tag := hashName(repo), tagOf(repo)
-	scores := make([]scored, len(candidates))
+	scores, middle := make([]scored, 0, len(candidates)), []scored(nil)
 	for i, c := range candidates {
-		scores[i] = scored{mix(seed ^ c.seed), i}
+		if s := (scored{mix(seed ^ c.seed), i}); c.spared {
+			middle = append(middle, s)
+		} else {
+			scores = append(scores, s)
+		}
 	}
-	slices.SortFunc(scores, func(a, b scored) int { return cmp.Compare(b.score, a.score) })
+	byScore := func(a, b scored) int { return cmp.Compare(b.score, a.score) }
+	slices.SortFunc(scores, byScore)
+	slices.SortFunc(middle, byScore)
+	scores = slices.Insert(scores, len(scores)*2/3, middle...)
 
 	all := make([]Member, len(scores))
 	var warm []Member

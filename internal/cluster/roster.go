@@ -77,12 +77,12 @@ func newRoster(self Member, zone string, log *slog.Logger) *roster {
 }
 
 func (r *roster) ranking() *ranking {
-	if current := r.current.Load(); current != nil {
+	if current := r.current.Load(); current.isCurrent() {
 		return current
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.current.Load() == nil {
+	if !r.current.Load().isCurrent() {
 		reachable := slices.DeleteFunc(r.reachableLocked(), func(s status) bool { return r.lostLocked(s.Zone) })
 		r.current.Store(newRanking(r.self, reachable, len(reachable) == 0 && len(r.peers) > 0))
 	}

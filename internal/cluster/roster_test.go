@@ -170,6 +170,7 @@ func TestLargestStatusFitsInGossip(t *testing.T) {
 	s.Zone = strings.Repeat("z", 50)
 	s.Name = strings.Repeat("n", maxIdentityBytes-len(s.URL)-len(s.GossipAddr)-len(s.Zone))
 	s.Run, s.Revision, s.Unready, s.Draining = math.MaxUint64, math.MaxUint64, true, true
+	s.NewUntil = math.MaxInt64
 	if _, err := decodeStatus(encode(s)); err != nil || len(encode(s)) > memberlist.MetaMaxSize {
 		t.Errorf("%d bytes: %v", len(encode(s)), err)
 	}

@@ -36,6 +36,8 @@ type status struct {
 	// in place, so copies of a status can share it.
 	Warm []repoTag `cbor:"8,keyasint,omitempty"`
 	Zone string    `cbor:"9,keyasint,omitempty"`
+	// NewUntil, unless zero, is when the server ceases to be a newcomer, in Unix seconds.
+	NewUntil int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // remotePrefix begins the zone of a remote server. So it is no neighbour of a near one, and its silence says nothing of theirs.

@@ -254,7 +254,7 @@ func startFleet(t *testing.T, s setting) *fleet {
 		f.start(i)
 		time.Sleep(10 * time.Millisecond)
 	}
-	time.Sleep(5 * time.Second)
+	time.Sleep(45 * time.Second) // They are then no newcomers.
 	return f
 }
 

@@ -40,6 +40,8 @@ const (
 	leaderPatience = time.Second
 	// A share is spent in so many parts of a second. Otherwise a fleet that wakes at once would queue for half a second.
 	shareParts = 5
+	// But a server of a large fleet may make the loopReads of one push and its fetch together. It seldom has two in one part.
+	loopReads = 5
 	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
@@ -87,7 +89,7 @@ func (w *window) inLastPart() int {
 }
 
 // partOf returns how much of a share may be spent in one of shareParts.
-func partOf(share int) int { return (share + shareParts - 1) / shareParts }
+func partOf(share int) int { return max((share+shareParts-1)/shareParts, loopReads) }
 
 // withinShare reports whether the next read may come out of this server's share. One that
 // needs twice its share hardly uses it: most of its reads go to a peer in any case.
