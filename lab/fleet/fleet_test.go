@@ -61,6 +61,7 @@ func init() {
 	flag.IntVar(&asked.commits, "commits", 500, "how many the history has")
 	flag.IntVar(&asked.refs, "refs", 20_000, "how many old ones there are")
 	flag.IntVar(&asked.branches, "branches", 1500, "how many are live")
+	flag.Int64Var(&wal.MaxKeptBytes, "kept", wal.MaxKeptBytes, "")
 	flag.Int64Var(&asked.bulkMiB, "bulk-mib", 0, "how much of the history is large blobs")
 }
 

@@ -64,7 +64,7 @@ func (r *request) wanted(now time.Time) bool {
 type batch struct {
 	record   wal.RecordRef
 	requests []*request
-	// data is the record, if it was made for an index to carry.
+	// data is the record, unless a receiver has written it.
 	data []byte
 }
 

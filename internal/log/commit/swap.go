@@ -50,12 +50,28 @@ func (m *machine) swap() {
 	if a.empty() && (!m.announcer.keepsSwapping(m.contest) || !m.due(m.lastSwap.Add(minWriteTime))) {
 		return
 	}
+	if a.index.Format >= wal.Format9 && m.isolated() {
+		a.index.Keep(func(record wal.RecordRef) []byte { return m.bytesOf(&a, record) })
+	}
 	m.swapping = true
 	m.lastSwap = m.now
 	m.lastNonce = a.index.Nonce
 	m.start(&swap{
 		attempt: a, old: m.head, timeout: m.contest.swapTimeout(), patient: !m.contest.smooth(), unchecked: m.beginsUnchecked(&a),
 	})
+}
+
+// bytesOf returns those of a durable record that an attempt links, or that the head has.
+func (m *machine) bytesOf(a *attempt, record wal.RecordRef) []byte {
+	for _, b := range a.batches {
+		if b.record.Nonce == record.Nonce {
+			return b.data
+		}
+	}
+	if m.head.Index.Has(record) {
+		return m.head.Index.Record(record.Nonce).Carried
+	}
+	return nil
 }
 
 func (w *swap) run(ctx context.Context, s store) {
