@@ -69,7 +69,7 @@ func wantHeld(t *testing.T, c *bucketcopy.Copier, key string) {
 	}
 }
 
-// documentedKinds has a pattern for the keys of each row of docs/format.md, or says why the source in the test below needs none.
+// documentedKinds has a pattern for the keys of each row of internal/log/FORMAT.md, or says why the source in the test below needs none.
 var documentedKinds = map[string]string{
 	"record": `\.record$`, "page": `\.page$`, "pack": `\.pack$`, "manifest": `\.(manifest|refs|memory|history|receipts)$`, "lfs": `\.lfs$`,
 	"lfs/": `/lfs/`, "pins/": `/pins/`, "members/": `^members/`, "forks/": `^(forks|expiring)/`, "hooks/": `^hooks/`, "revoked/": `^revoked/`,
@@ -93,10 +93,10 @@ var documentedKinds = map[string]string{
 // kindsOfKey returns one key of each kind, the indexes among them.
 func kindsOfKey(t *testing.T, b bucket.Bucket) []string {
 	keys, chosen := slices.Sorted(maps.Keys(keysOf(b, ""))), map[string]string{}
-	for _, row := range regexp.MustCompile("(?m)^\\| `([^`]+)`").FindAllStringSubmatch(string(must(os.ReadFile("../../docs/format.md"))), -1) {
+	for _, row := range regexp.MustCompile("(?m)^\\| `([^`]+)`").FindAllStringSubmatch(string(must(os.ReadFile("../log/FORMAT.md"))), -1) {
 		pattern, found := documentedKinds[row[1]], false
 		if pattern == "" {
-			t.Errorf("docs/format.md has keys of the kind %s; decide in held.go what may replace one, and add it to documentedKinds", row[1])
+			t.Errorf("internal/log/FORMAT.md has keys of the kind %s; decide in held.go what may replace one, and add it to documentedKinds", row[1])
 			continue
 		}
 		for _, key := range keys {

@@ -57,7 +57,7 @@ Batches already went by link from 2,000 entries a second, from 700 for pushes of
 
 ## Measured
 
-`kedge-lab rate --by library` on one machine of 32 cores, with seven receivers and two followers, 11 s each, three times in turn with 7102c1aa. The new build also has [credits](../../docs/design.md#flow-control).
+`kedge-lab rate --by library` on one machine of 32 cores, with seven receivers and two followers, 11 s each, three times in turn with 7102c1aa. The new build also has [credits](../../internal/README.md#flow-control).
 **The load was too much for the machine in every run,** and in three its host withheld 3 to 5 cores. So the rates show only the machine's limit, and the times are inflated. No answer was wrong.
 
 | | small: before | after | 12 KB: before | after |

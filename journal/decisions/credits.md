@@ -14,7 +14,7 @@ On the test machine p is about 1 ms, and r was 57 to 78 µs. For Git, which conn
 
 ## The rule
 
-Each of four stages measures its own backlog: the processors, the committer, the replica and the folds. [The design](../../docs/design.md#flow-control) has the table.
+Each of four stages measures its own backlog: the processors, the committer, the replica and the folds. [The design](../../internal/README.md#flow-control) has the table.
 A backlog gives a *credit*, which is the share of arriving pushes that may begin, and halves with each step beyond an allowance. The least holds.
 
 With that shape the backlog settles where admission equals capacity, and the loop's gain does not depend on how much is offered. It needs no estimate of the peak, and no count of servers.

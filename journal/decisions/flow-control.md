@@ -3,7 +3,7 @@
 Topic: refs and objects.
 
 2027-01-05. This stands. It replaces [the lanes](costly-requests.md) and [their room](slow-clients.md).
-[The design](../../docs/design.md#flow-control) has the rules, and [the last section](#what-it-shows) has the targets, of which most are missed.
+[The design](../../internal/README.md#flow-control) has the rules, and [the last section](#what-it-shows) has the targets, of which most are missed.
 [A later entry](../measurements/flow-under-load.md) supersedes its rule for the last processor, and its figures for the small loops, slow clones, a full link and overload.
 
 ## The problem

@@ -13,7 +13,7 @@ Commits through the API retried on the server in the same way, reached 11 a seco
 ## The choice
 
 One server merges everything that is waiting for a branch, each change onto the one before, and logs the result as one push.
-Mononoke's pushrebase and Gerrit's `refs/for/` are the models. [design.md](../../docs/design.md#landing) has the rules. The options below were
+Mononoke's pushrebase and Gerrit's `refs/for/` are the models. [design.md](../../internal/README.md#landing) has the rules. The options below were
 reasoned about and not built, unless a figure says otherwise.
 
 **A stack is a push with a list, not a new kind of entry.** Inline packs, uploads, intents, stale generations, the checks on objects and the feed

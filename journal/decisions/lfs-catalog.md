@@ -22,7 +22,7 @@ Only the last was built this time.
 | Tables that checkpoints write, as for refs | A merge reads the older tables, so a lost one would stop checkpoints, and then pushes. Rebasing and deleted repositories would each need a second copy of their code. |
 | **Tables that an entry links** | Chosen. The catalog is a small value in the facts, so checkpoints, forks and deletions copy it with no code of their own. |
 
-[The design document](../../docs/format.md) has the result. These choices are not plain from it:
+[The design document](../../internal/log/FORMAT.md) has the result. These choices are not plain from it:
 
 - **New keys have another spelling,** `OID-STAMP` for `OID.STAMP`. A fork from format 4 finds objects by listing, and so can never see a new one, even after its parent's
   index is put back. That is what let the `forked/` keys go. An old server's sweep does not take such keys for Kedge's.

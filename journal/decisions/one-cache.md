@@ -16,7 +16,7 @@ most of what was written, and that a collection sometimes sent everybody to the 
 ## The design
 
 A replica follows only the log. All else is read in blocks of 256 KiB when a request needs it: from the local cache, else from a peer, else from the
-bucket. [The design](../../docs/design.md#stored-bytes) describes it. These were the choices on the way.
+bucket. [The design](../../internal/README.md#stored-bytes) describes it. These were the choices on the way.
 
 ### Where the hashes of blocks are kept
 

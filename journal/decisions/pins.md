@@ -12,7 +12,7 @@ Every hold listed every pack in the parent's state, so a parent that changed bet
 
 ## The choice
 
-[The design](../../docs/design.md#forks) has the protocol. We modelled it first. Spin finds no loss in 9.1 million states, and finds each of 13 planted mistakes.
+[The design](../../internal/README.md#forks) has the protocol. We modelled it first. Spin finds no loss in 9.1 million states, and finds each of 13 planted mistakes.
 A run has a second fork or an operator who puts an index back. With both, we stopped it at 117 million states, with no loss so far.
 
 The plan was for a pin with a fixed list, which once closed never became live again. To narrow, to fork a fork or to undelete would each have made a derived pin. Three things changed, all by reasoning:

@@ -10,7 +10,7 @@ read of old dates, and a field that passed a date through empty swaps. With all 
 
 ## The design
 
-[docs/design.md](../../docs/design.md#age) has it. We began with: raise the counter by as long as you have seen one version, and date a position by a tick read after it was logged, plus one.
+[docs/design.md](../../internal/README.md#age) has it. We began with: raise the counter by as long as you have seen one version, and date a position by a tick read after it was logged, plus one.
 Three things were wrong with that or missing from it. We found them by reasoning, before any code.
 
 - **"Plus one" and making up for an outage contradict each other.** A change that is logged as a two-day outage ends reads the old value. The next raise adds two days, and the change is out of its window.

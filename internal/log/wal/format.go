@@ -25,7 +25,7 @@ const (
 	Format7 Format = 7
 	// Format8 is the oldest that is written, while servers of the last release may share the bucket.
 	Format8 Format = 8
-	// Format9 keeps the rules of format 8, and adds those that docs/format.md lists. Only an entry of format 9 sets a field
+	// Format9 keeps the rules of format 8, and adds those that internal/log/FORMAT.md lists. Only an entry of format 9 sets a field
 	// that format 8 lacks, so that servers of the last release can read all that is written at level 8.
 	Format9 Format = 9
 	// NewestFormat is the newest that this build can read and write.
