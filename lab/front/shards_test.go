@@ -66,7 +66,8 @@ func TestSeveralStoresMakeOneBucket(t *testing.T) {
 	for i, c := range controls {
 		usage, err := c.Usage(ctx, "")
 		must(t, err)
-		if usage.Objects == 0 || usage.Objects > 20 {
+		isLogsAlone := i != 0 || usage.Objects == 1
+		if usage.Objects == 0 || usage.Objects > 20 || !isLogsAlone {
 			t.Errorf("store %d has %d of %d keys", i, usage.Objects, len(keys))
 		}
 	}
@@ -90,7 +91,7 @@ func TestSeveralStoresMakeOneBucket(t *testing.T) {
 		must(t, err)
 		var limits control.Limits
 		must(t, errors.Join(json.NewDecoder(answer.Body).Decode(&limits), answer.Body.Close()))
-		if limits.Shards != len(stores) || limits.PrefixWrites != control.S3Limits.PrefixWrites {
+		if limits.Shards != len(stores)-1 || limits.PrefixWrites != control.S3Limits.PrefixWrites {
 			t.Errorf("store %d has the limits %+v", i, limits)
 		}
 	}

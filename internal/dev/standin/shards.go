@@ -20,8 +20,9 @@ import (
 	"kedge.dev/kedge/internal/dev/standin/control"
 )
 
-// Shards returns a transport that makes one bucket of several stores. The keys under data/ are spread by hash, since they have nearly all the
-// bytes. Every other key is in the first, so that the log's conditional writes meet the limits and faults of one store.
+// Shards returns a transport that makes one bucket of several stores. The keys under data/ are spread by hash over all but the first,
+// since they have nearly all the bytes. Every other key is in the first, so that the log's conditional writes meet the limits and faults
+// of one store, and its reads wait behind no pack on that store's link.
 // Of the control API, a change goes to all. The totals of stats and usage are summed, and any other GET goes to the first.
 func Shards(stores []*url.URL, through http.RoundTripper) http.RoundTripper {
 	return shards{stores, through}
@@ -35,10 +36,10 @@ type shards struct {
 const dataPrefix = "data/"
 
 func (s shards) of(key string) int {
-	if !strings.HasPrefix(key, dataPrefix) {
+	if len(s.stores) == 1 || !strings.HasPrefix(key, dataPrefix) {
 		return 0
 	}
-	return int(xxhash.Sum64String(key) % uint64(len(s.stores)))
+	return 1 + int(xxhash.Sum64String(key)%uint64(len(s.stores)-1))
 }
 
 func (s shards) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -125,7 +126,7 @@ func (s shards) configure(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if limits := new(control.Limits); r.URL.Path == control.Root+"limits" && json.Unmarshal(body, limits) == nil {
-		limits.Shards = len(s.stores)
+		limits.Shards = len(s.stores) - 1
 		body, _ = json.Marshal(limits) // It has only numbers.
 	}
 	response, _, err := s.sendEach(r, s.toAll(body))
