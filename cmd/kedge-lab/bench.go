@@ -90,6 +90,9 @@ type benchCommand struct {
 	LargeKiB       uint          `group:"Load" name:"large-kib" default:"2048" help:"Their mean size."`
 	FullCloneEvery time.Duration `group:"Load" default:"1m" help:"Time between full clones; 0 for none."`
 	GitLoops       float64       `group:"Load" default:"2" help:"Loops a second run by the real git program."`
+	// AwaitClones shows that full clones of a huge history end. It only measures, and no gain was measured. It is off because
+	// 30 GB take 15 minutes. Turn it on for a last run at full size. See journal/measurements/full-size-of-format-9.md.
+	AwaitClones bool `group:"Load" help:"Let the full clones of a huge history end after the load has."`
 	// EvenServers loads all servers alike. The gain was not measured. It is off because the reference load is uneven.
 	// Turn it on to measure what a fleet can carry. See journal/decisions/spreading.md for runs with it.
 	EvenServers bool `group:"Load" help:"Draw servers evenly, not by Zipf."`
@@ -148,6 +151,7 @@ func (c *benchCommand) load() (bench.Load, error) {
 	load.FullCloneEvery, load.GitLoops, load.EvenServers = c.FullCloneEvery, c.GitLoops, c.EvenServers
 	load.Shard, load.Shards, load.Meet, load.Followers = c.Shard, c.Shards, c.Meet, c.Followers
 	load.EventShards = c.EventShards
+	load.AwaitClones = c.AwaitClones
 	load.Steady = c.Steady
 	load.Quiet = c.Quiet
 	load.Clones = c.Clones

@@ -287,6 +287,42 @@ func TestAHugeCloneIsCheckedAsItArrives(t *testing.T) {
 	}
 }
 
+func TestAFullCloneHasItsFirstByteTimedWhateverBecomesOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasEnded, isAwaited, breaksOff bool
+		wantEnded, wantFirstBytes      int64
+	}{
+		"broken off": {breaksOff: true, wantFirstBytes: 1},
+		"given up":   {hasEnded: true},
+		"waited for": {hasEnded: true, isAwaited: true, wantEnded: 1, wantFirstBytes: 1},
+		"in the run": {wantEnded: 1, wantFirstBytes: 1},
+	} {
+		subject := serve(t, func(request string, honest func(string) string) string {
+			answer := honest(request)
+			if c.breaksOff && strings.Contains(request, "command=fetch") {
+				return answer[:len(answer)-100]
+			}
+			return answer
+		})
+		subject.Model.Huge = true
+		load := testLoad
+		load.AwaitClones, load.Branches = c.isAwaited, 5
+		w, err := setUp(t.Context(), subject, load)
+		must(t, err)
+		subject.Progress("running")
+		due, lasts := time.Now().Add(-time.Minute), time.Hour
+		if c.hasEnded {
+			lasts = time.Second
+		}
+		r := &run{workspace: w, recorder: newRecorder(due, lasts, lasts), servers: newServers(2, 0, false)}
+		r.longRead(t.Context(), report.FullClone, due)
+		whole, first := r.result.Latency.Of(report.FullClone), r.result.Latency.Of(report.FullFirstByte)
+		if whole.Count()-whole.Failed != c.wantEnded || first.Count() != 1 || 1-first.Failed != c.wantFirstBytes {
+			t.Errorf("%s: want %d to end, and %d first bytes:\n%s", name, c.wantEnded, c.wantFirstBytes, printed(&r.result))
+		}
+	}
+}
+
 func TestAHugeCloneThatLacksObjectsIsCaught(t *testing.T) {
 	subject := serve(t, nil)
 	tip, session := subject.Model.Tip(), subject.Cluster.Remote(0, subject.Repository).Open(t.Context())

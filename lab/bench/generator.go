@@ -134,20 +134,17 @@ func (g *generator) fetch(ctx context.Context, remote client.Remote, q *query) o
 	if err := g.list(s, q); err != nil || q.Want == nil {
 		return ended(err)
 	}
+	var began time.Time
+	s.OnPiece = sync.OnceFunc(func() { began = time.Now() })
 	if g.model.Huge && (q.kind == report.FullClone || q.kind == report.Unshallow) {
 		mistake, err := g.model.CheckArriving(s, requestOf(*q), q.Fetch)
-		return ended(err).checked(q.Want, func() error { return mistake })
+		return outcome{time.Now(), err, began, s.Received}.checked(q.Want, func() error { return mistake })
 	}
 	// Git ends its connection with the answer, and so must a client that is
 	// about to spend time checking it.
 	fetch := func(buffer []byte) (o outcome, pack []byte) {
-		s.OnPiece = func() {
-			if o.began.IsZero() {
-				o.began = time.Now()
-			}
-		}
 		answer, err := s.Ask(buffer, requestOf(*q))
-		o.at, o.err = time.Now(), err
+		o = outcome{time.Now(), err, began, s.Received}
 		s.Close()
 		if err == nil && q.kind == report.Checkout {
 			o = g.checkOut(ctx, remote, q.Want, answer.Pack[len(answer.Pack):])

@@ -68,6 +68,8 @@ type Load struct {
 	LargeBytes int     `json:"large_bytes"`
 	// FullCloneEvery is zero for no full clones.
 	FullCloneEvery time.Duration `json:"full_clone_every_ns"`
+	// AwaitClones lets the long reads of a huge history go on after the rest has ended.
+	AwaitClones bool `json:"await_clones,omitempty"`
 	// Steady arrivals have no bursts.
 	Steady bool `json:"steady,omitempty"`
 	// Quiet leaves out the clones and the unusual reads, and adds nothing for them.

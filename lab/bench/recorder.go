@@ -76,8 +76,9 @@ func newRecorder(start time.Time, duration, interval time.Duration) *recorder {
 type outcome struct {
 	at  time.Time
 	err error
-	// began is when the first byte of its pack came, if that is known.
-	began time.Time
+	// began is when the first byte of its pack came. That and receivedBytes are zero if they are not known.
+	began         time.Time
+	receivedBytes int64
 }
 
 func ended(err error) outcome { return outcome{at: time.Now(), err: err} }

@@ -331,6 +331,9 @@ func (r *run) timeRead(ctx context.Context, due time.Time, random *rand.Rand, q 
 	q.listed = sync.OnceFunc(release)
 	o := ask(ctx, random, q)
 	q.listed()
+	if q.kind == report.FullClone {
+		r.recordFullClone(due, o)
+	}
 	if o.err != nil && !errors.Is(o.err, errWrong) && errors.Is(context.Cause(ctx), errOutlasted) {
 		r.note("a %s was given up after %.0f s, when the run ended; all that had come was sound", q.kind, o.at.Sub(due).Seconds())
 		return
@@ -339,6 +342,20 @@ func (r *run) timeRead(ctx context.Context, due time.Time, random *rand.Rand, q 
 	r.blame(q.kind, o.err)
 	if q.kind == report.Shallow && (o.err != nil || !o.began.IsZero()) {
 		r.record(due, outcome{at: o.began, err: o.err}, report.FirstByte)
+	}
+}
+
+// recordFullClone records the wait for the first byte, whatever became of the rest.
+func (r *run) recordFullClone(due time.Time, o outcome) {
+	switch {
+	case !o.began.IsZero():
+		r.record(due, outcome{at: o.began}, report.FullFirstByte)
+		if r.Model.Huge {
+			r.note("the %s due at %.0f s had its first byte after %.2f s, and %.0f MB after %.0f s", report.FullClone,
+				due.Sub(r.start).Seconds(), o.began.Sub(due).Seconds(), float64(o.receivedBytes)/1e6, o.at.Sub(due).Seconds())
+		}
+	case o.err != nil:
+		r.record(due, o, report.FullFirstByte)
 	}
 }
 
@@ -357,12 +374,12 @@ func (r *run) longReads(ctx context.Context, kind report.Kind, period time.Durat
 	})
 }
 
-// longRead of a huge history is given up when the run ends, or else hundreds of servers would wait a quarter of an hour for it.
+// longRead of a huge history is given up when the run ends, unless it is awaited. Hundreds of servers would wait a quarter of an hour for it.
 func (r *run) longRead(ctx context.Context, kind report.Kind, due time.Time) {
 	_ = gen.Interruptible(ctx, func() error { // Run reports the interruption.
 		ctx, cancel := context.WithTimeout(ctx, r.patience())
 		defer cancel()
-		if r.Model.Huge && !r.closed {
+		if r.Model.Huge && !r.closed && !r.load.AwaitClones {
 			ctx, cancel = context.WithDeadlineCause(ctx, r.end, errOutlasted)
 			defer cancel()
 		}

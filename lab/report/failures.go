@@ -13,7 +13,7 @@ import (
 const shownWrites = 5
 
 // partsOfOthers are the kinds that count some of another kind's requests again.
-var partsOfOthers = []Kind{Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, OthersSmall, OthersPush, GitLoop, FirstByte}
+var partsOfOthers = []Kind{Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, OthersSmall, OthersPush, GitLoop, FirstByte, FullFirstByte}
 
 func failedRequests(latency Histograms[Kind]) (failed int64) {
 	for kind, h := range latency {

@@ -49,6 +49,8 @@ const (
 	Fork        Kind = "fork"
 	ForkFetch   Kind = "fetch-from-fork"
 	ColdClone   Kind = "cold-clone"
+	// FullFirstByte is the full clones to their first byte, whether or not they ended.
+	FullFirstByte Kind = "clone-full-first-byte"
 	// Lag is how long after it was due the generator started a request.
 	Lag Kind = "generator-lag"
 	// Probe is how long the quickest server took to give its cheapest answer.
@@ -57,7 +59,7 @@ const (
 
 var kindOrder = []Kind{
 	Loop, SmallLoop, LargeLoop, LateLoop, OthersLoop, OthersSmall, Push, OthersPush, Fetch, FetchByID, OldByID, Behind, Deepen, Unshallow, Blobs,
-	ListGone, Shallow, FirstByte, AloneClone, Blobless, Checkout, Sparse, FullClone, GreedyClone, SlowClone,
+	ListGone, Shallow, FirstByte, AloneClone, Blobless, Checkout, Sparse, FullClone, FullFirstByte, GreedyClone, SlowClone,
 	GitLoop, GitPush, GitFetch, Create, Fork, ForkFetch, ColdClone, Lag, Probe,
 }
 
