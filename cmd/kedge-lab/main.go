@@ -25,6 +25,7 @@ type commands struct {
 	Load        loadCommand        `cmd:"" help:"Generate a repository and load it, for later runs."`
 	Many        manyCommand        `cmd:"" help:"Run agents on many small repositories, while others are created and forked."`
 	Merge       mergeCommand       `cmd:"" help:"Merge the results of load machines that ran together."`
+	Phases      phasesCommand      `cmd:"" help:"Show where requests spent their time, from access logs."`
 	Plot        plotCommand        `cmd:"" help:"Draw results as SVG."`
 	Rate        rateCommand        `cmd:"" help:"Send thousands of small pushes a second to one repository."`
 	Reads       readsCommand       `cmd:"" help:"Compare each kind of read with stock Git: CPU, bytes and time, the first time and afterwards."`
