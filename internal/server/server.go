@@ -210,6 +210,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	}
 	s.shareCache()
 	var replicas atomic.Pointer[propose.Set]
+	isNewBucket := false
 	err = s.untilStorageAnswers(ctx, func() (err error) {
 		if err := commit.CheckFormat(ctx, s.bucket); err != nil {
 			return err
@@ -226,6 +227,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := s.reportRules(ctx); err != nil {
 			return err
 		}
+		isNewBucket = isNewBucket || s.level.Unused()
 		if err := s.level.Begin(ctx); err != nil {
 			return err
 		}
@@ -279,6 +281,10 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		Gate: s.gate, Bucket: s.bucket, LFS: s.lfs, Log: s.Log, Revocations: s.revoked,
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: s.unready}),
 	})
+	if isNewBucket {
+		// That takes three calls now, and a read of every log once an import has begun. If it fails, the sweep makes up for it.
+		_ = s.maintenance.Forks.Relist(ctx, func(string) {})
+	}
 	sweeps := func() bool { return s.cluster.Rank(sweepRankKey)[0] == s.cluster.Self() }
 	s.maintenance.ExpireForks(sweeps)
 	s.maintenance.SweepPurged(sweeps)

@@ -15,10 +15,12 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/dev/standin/control"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/server"
 	"kedge.dev/kedge/lab/bench"
 	"kedge.dev/kedge/lab/client"
@@ -38,6 +40,8 @@ type setting struct {
 	ownConnections, peerless       bool
 	files, commits, refs, branches int
 	bulkMiB                        int64
+	directReads                    int
+	metrics                        string
 }
 
 var asked setting
@@ -57,6 +61,8 @@ func init() {
 	flag.IntVar(&asked.logLevel, "log-level", int(slog.LevelWarn), "the servers' least level, as in log/slog")
 	flag.BoolVar(&asked.ownConnections, "own-connections", false, "the servers' flag")
 	flag.IntVar(&asked.prefixReads, "prefix-reads", control.S3Limits.PrefixReads, "how many reads of one prefix the store serves in a second")
+	flag.IntVar(&asked.directReads, "direct-reads", 0, "the servers' flag; a part of a fleet has that part of the default")
+	flag.StringVar(&asked.metrics, "metrics", "", "a pattern for the servers' metrics to print")
 	flag.IntVar(&asked.files, "files", 1000, "how many the tree has, of about 1 KB each")
 	flag.IntVar(&asked.commits, "commits", 500, "how many the history has")
 	flag.IntVar(&asked.refs, "refs", 20_000, "how many old ones there are")
@@ -119,6 +125,7 @@ func (f *fleet) start(i int) {
 		Listener: h, Dial: h.dial, Gossip: cluster.GossipConfig{Sockets: h, Loss: 0.01},
 		Self: cluster.Member{Name: fmt.Sprint("s", i), URL: f.cluster.Servers[i].URL}, Zone: fmt.Sprint(f.zoneOf(i)),
 		Keys: f.keys, Bucket: newStore(f.bucket, h, f.bill), CacheDir: f.TempDir(), OwnConnections: f.ownConnections,
+		DirectReads: f.directReads,
 		MemoryBytes: 1 << 40, // Each sees the heap of all.
 		IdleAfter:   10 * time.Minute, Retain: 24 * time.Hour, DrainGrace: time.Second, DrainTimeout: time.Minute, Now: time.Now,
 		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.Level(f.logLevel)})).With("server", i),
@@ -306,7 +313,11 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 		if strike != nil {
 			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: f.faultAt}
 		}
+		var before map[string]float64
 		subject.Beside = func(end time.Time) {
+			if f.metrics != "" {
+				before = f.counters()
+			}
 			f.bill.mu.Lock()
 			f.bill.from, f.bill.to = time.Now(), end
 			f.bill.mu.Unlock()
@@ -321,6 +332,9 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 			}
 		}
 		result := must(bench.Run(t.Context(), subject, load))
+		if f.metrics != "" {
+			printCounters(before, f.counters())
+		}
 		result.Print(os.Stdout)
 		fmt.Printf("%v\neach second's p99 of small loops:", f.bill)
 		for _, interval := range result.Timeline {
@@ -358,5 +372,9 @@ func TestFleet(t *testing.T) {
 	if s.servers == 0 {
 		s = small(18)
 	}
-	run(t, s, func(*fleet, *report.Result) {})
+	run(t, s, func(f *fleet, _ *report.Result) {
+		if _, _, err := f.bucket.Get(f.Context(), fork.RelistedKey, bucket.Absent); err != nil {
+			f.Errorf("a new bucket's logs will all be read, to look for old forks: %v", err)
+		}
+	})
 }

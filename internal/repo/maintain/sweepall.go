@@ -17,6 +17,8 @@ import (
 const (
 	// cursorKey holds the key after which SweepAll resumes, or nothing.
 	cursorKey = "maintain/cursor"
+	// periodCursorKey is that of the periodic sweep. It takes days, and one that is asked for meanwhile must visit every name.
+	periodCursorKey = "maintain/period-cursor"
 	// cursorGap is how often the cursor is saved.
 	cursorGap = time.Second
 	// A sweep that is held up may make up for 1/burstsPerSecond of a second.
@@ -56,11 +58,15 @@ func (s *Service) SweepAll(ctx context.Context, perSecond float64, progress func
 func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool, progress func(string)) (report SweepReport, err error) {
 	cost.Of(ctx).Pause()
 	ctx = cost.With(ctx, cost.Free{}) // Many goroutines use it, and each visit has its own meter.
-	after, _, err := s.config.Bucket.Get(ctx, cursorKey, bucket.Absent)
+	key := periodCursorKey
+	if asked {
+		key = cursorKey
+	}
+	after, _, err := s.config.Bucket.Get(ctx, key, bucket.Absent)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return report, fmt.Errorf("read cursor: %w", err)
 	}
-	now, err := s.saveCursor(ctx, string(after))
+	now, err := s.saveCursor(ctx, key, string(after))
 	if err != nil {
 		return report, err
 	}
@@ -90,7 +96,7 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 			return report, err
 		}
 		if time.Since(savedAt) >= cursorGap {
-			if now, err = s.saveCursor(ctx, v.cursor()); err != nil {
+			if now, err = s.saveCursor(ctx, key, v.cursor()); err != nil {
 				return report, err
 			}
 			savedAt = time.Now()
@@ -110,15 +116,15 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	if err := s.Forks.SweepStrays(ctx); err != nil {
 		return report, err
 	}
-	_, err = s.saveCursor(ctx, "")
+	_, err = s.saveCursor(ctx, key, "")
 	return report, err
 }
 
 // saveCursor also returns the bucket's time.
-func (s *Service) saveCursor(ctx context.Context, after string) (time.Time, error) {
-	if err := s.config.Bucket.Put(ctx, cursorKey, strings.NewReader(after), int64(len(after))); err != nil {
+func (s *Service) saveCursor(ctx context.Context, key, after string) (time.Time, error) {
+	if err := s.config.Bucket.Put(ctx, key, strings.NewReader(after), int64(len(after))); err != nil {
 		return time.Time{}, fmt.Errorf("save cursor: %w", err)
 	}
-	_, info, err := s.config.Bucket.Get(ctx, cursorKey, bucket.Absent)
+	_, info, err := s.config.Bucket.Get(ctx, key, bucket.Absent)
 	return info.Modified, err
 }

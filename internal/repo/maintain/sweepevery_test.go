@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,32 @@ func TestOldForksAreListedSoonAfterAServerStarts(t *testing.T) {
 		time.Sleep(3 * maxSweepLookGap)
 		if keys, _ := w.usage(forks.RelistedKey); keys != 1 {
 			t.Errorf("%d keys say that the lists are complete; want 1", keys)
+		}
+	})
+}
+
+// The waits are by the world's fake clock.
+func TestPeriodicSweepIsSpreadOutAndEndsWithItsTurn(t *testing.T) {
+	t.Parallel()
+	const period, repos = 24 * time.Hour, 6 * minSweepRate
+	inWorld(t, func(w *world) {
+		s := w.start()
+		name := func(i int) wal.Repo { return wal.Repo(fmt.Sprintf("acme/r%03d", i)) }
+		for i := range repos {
+			s.on(name(i)).push("main", git.ID{}, adding(blob(i, 100)))
+		}
+		s.on(name(0)).deleteRepository()
+		s.on(name(repos - 1)).deleteRepository()
+		var lost atomic.Bool
+		w.start().SweepEvery(period, DefaultSweepRate, func() bool { return !lost.Load() })
+		time.Sleep(time.Until(time.Now().Truncate(period).Add(period + 2*time.Second)))
+		lost.Store(true)
+		time.Sleep(time.Hour)
+		w.checkLife(name(0), wal.Unborn)
+		w.checkLife(name(repos-1), wal.Deleted)
+
+		if report := must(s.SweepAll(w.Context(), DefaultSweepRate, func(string) {})); report.Visited != repos-1 {
+			t.Errorf("a sweep that was asked for visited %d; want the %d that have files", report.Visited, repos-1)
 		}
 	})
 }
