@@ -40,6 +40,7 @@ type setting struct {
 	ownConnections, peerless       bool
 	files, commits, refs, branches int
 	bulkMiB                        int64
+	stalls                         bool
 	directReads                    int
 	metrics                        string
 }
@@ -50,7 +51,7 @@ func init() {
 	flag.IntVar(&asked.servers, "servers", 0, "how many to run; without it, a small fleet runs briefly")
 	flag.IntVar(&asked.machines, "machines", 39, "how many links they share")
 	flag.IntVar(&asked.remote, "remote", 0, "how many of them are remote, 70 ms away")
-	flag.StringVar(&asked.story, "story", "steady", "steady, kill, power, zone, pause, restart or slow")
+	flag.StringVar(&asked.story, "story", "steady", "steady, kill, power, zone, pause, restart, slow, starve or starve-committer")
 	flag.BoolVar(&asked.peerless, "peerless", false, "no server reaches another")
 	flag.DurationVar(&asked.writeDelay, "write-delay", 2*time.Second, "how much longer writes take in the story slow")
 	flag.DurationVar(&asked.faultTime, "fault-time", 20*time.Second, "how long the fault lasts")
@@ -61,6 +62,7 @@ func init() {
 	flag.IntVar(&asked.logLevel, "log-level", int(slog.LevelWarn), "the servers' least level, as in log/slog")
 	flag.BoolVar(&asked.ownConnections, "own-connections", false, "the servers' flag")
 	flag.IntVar(&asked.prefixReads, "prefix-reads", control.S3Limits.PrefixReads, "how many reads of one prefix the store serves in a second")
+	flag.BoolVar(&asked.stalls, "stalls", false, "every machine stalls for up to 10 ms, five times a second")
 	flag.IntVar(&asked.directReads, "direct-reads", 0, "the servers' flag; a part of a fleet has that part of the default")
 	flag.StringVar(&asked.metrics, "metrics", "", "a pattern for the servers' metrics to print")
 	flag.IntVar(&asked.files, "files", 1000, "how many the tree has, of about 1 KB each")
@@ -204,6 +206,10 @@ func (f *fleet) fault() (victims []int, strike func()) {
 			time.Sleep(f.faultTime)
 			f.nodes[committer].paused.Store(false)
 		}
+	case "starve":
+		return f.starve(1)
+	case "starve-committer":
+		return f.starve(0)
 	case "restart":
 		return nil, f.restartByTenths
 	case "slow":
@@ -308,6 +314,9 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 			Duration: f.duration, WarmUp: f.warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
 			Pushes: f.pushes, Reads: f.pushes * 4 / 3, Branches: f.branches, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
 			Field: bench.Field{Fan: 20, Network: client.Network{ReadRate: 35e6}},
+		}
+		for i := 0; f.stalls && i < f.machines; i++ {
+			f.stall(i, mildStall)
 		}
 		victims, strike := f.fault()
 		if strike != nil {

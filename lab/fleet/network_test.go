@@ -36,6 +36,9 @@ const (
 type link struct {
 	mu   sync.Mutex
 	free time.Time
+	// longestStall, unless zero, holds up what arrives (stalls_test.go).
+	longestStall time.Duration
+	seed         uint64
 }
 
 // take returns how long it will be until so many bytes have passed. A nil link takes no time.
@@ -103,7 +106,7 @@ func (h *host) distanceTo(to *host) time.Duration {
 }
 
 func (h *host) delay(to *host, bytes int) time.Duration {
-	return max(h.out.take(bytes), to.in.take(bytes)) + oneWay/2 + rand.N(oneWay) + h.distanceTo(to)
+	return to.in.late(max(h.out.take(bytes), to.in.take(bytes)) + oneWay/2 + rand.N(oneWay) + h.distanceTo(to))
 }
 
 // awaitRunning stands for a pause: a paused server's timers go on, but it can neither send nor receive.

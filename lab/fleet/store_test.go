@@ -60,7 +60,7 @@ func (s store) exchange(ctx context.Context, call buckettest.Call, apply func() 
 		return ctx.Err()
 	}
 	err := apply()
-	if !clock.Sleep(ctx, half) {
+	if !clock.Sleep(ctx, s.host.in.late(half)) {
 		return ctx.Err()
 	}
 	s.host.awaitRunning()
