@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 )
@@ -66,6 +67,7 @@ func (s *Store) askPeer(ctx context.Context, c call, l lane, via Route, dst []by
 	if peer.Name == "" || peer == s.config.Peers.Self() || time.Now().UnixNano() < resume.Load() || s.config.Watchdog.Late(peer) {
 		return false
 	}
+	defer phase.Begin(ctx, phase.OnPeersFile).End()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	giveUp := func() { cancel(errTooSlow) }

@@ -27,6 +27,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
@@ -220,6 +221,7 @@ func (s *Store) readPiece(ctx context.Context, piece bucket.Link, l lane, via Ro
 
 // pace is [bucket.Monitor.Pace] for a try that calls [Store.fly]. No replica gets on without the log's files, whoever has asked for them.
 func (s *Store) pace(ctx context.Context, key string, try func(*bucket.Turn) (*flight, error)) (f *flight, _ error) {
+	defer phase.Begin(ctx, phase.OnFile).End()
 	priority := bucket.PriorityOf(ctx)
 	if slices.Contains(logKinds, wal.KindOf(key)) {
 		priority = bucket.Urgent
@@ -238,6 +240,7 @@ func (s *Store) fetch(ctx context.Context, turn *bucket.Turn, c call, l lane, vi
 		s.fromPeers.Add(float64(len(data)))
 		return data, nil
 	}
+	defer phase.Begin(ctx, phase.OnBucketsFile).End()
 	hedge := bucket.HedgeIf(via.Shared && l != forLater)
 	if err := turn.ReadAt(ctx, data, c.Piece.Offset, hedge); err != nil {
 		return nil, err

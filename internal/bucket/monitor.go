@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 // A Monitor counts time in ticks, so a pause of the process is not taken for
@@ -367,6 +368,7 @@ func (m *Monitor) AfterSilence(f func()) (stop func()) {
 // call makes one call of the inner Bucket, unless storage is down and stays so.
 func (m *Monitor) call(ctx context.Context, send func(context.Context) error) error {
 	guard.GrowStack()
+	defer phase.Begin(ctx, phase.OnBucket).End()
 	ctx, done := m.Wait(ctx)
 	defer done()
 	m.mu.Lock()

@@ -3,10 +3,12 @@ package propose
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -45,6 +47,7 @@ func (p *Proposer) Propose(ctx context.Context, base *wal.State, e wal.Entry) (w
 // After any error but [replica.ErrUnknown], the entry has not been applied and never will be.
 func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error) {
 	defer prometheus.NewTimer(p.set.seconds).ObserveDuration()
+	defer phase.Begin(ctx, phase.Committing|phase.OnLog).End()
 	base, e := s.Base, &s.Entry
 	e.Generation = base.Generation
 
@@ -80,6 +83,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		verdict, err := p.decide(ctx, proposal)
 		if err == nil && verdict.Code == wal.Accepted {
 			p.set.dater.owe(p, e)
+			phase.Of(ctx).Note(slog.Uint64("position", uint64(verdict.Position)))
 		}
 		if err == nil && verdict.Code == wal.Accepted && e.Creates(base) && base.Log.Forked > 0 {
 			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.

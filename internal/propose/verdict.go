@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -55,9 +58,17 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	sent := time.Now()
 	unanswered, answered := context.WithCancel(deciding)
 	defer answered()
+	timeline := phase.Of(ctx)
+	var answeredAt atomic.Pointer[time.Time]
+	defer func() {
+		if at := answeredAt.Load(); at != nil {
+			timeline.Add(phase.Applying, time.Since(*at))
+		}
+	}()
 	p.set.tasks.Go(func() {
 		defer answered()
-		_ = guard.Run(func() error { p.send(sending, proposal, known); return nil }) // Only the log can tell what became of it.
+		_ = guard.Run(func() error { p.send(sending, proposal, known, timeline); return nil }) // Only the log can tell what became of it.
+		answeredAt.Store(new(time.Now()))
 	})
 	var (
 		outcome wal.Outcome
@@ -109,11 +120,16 @@ func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error
 }
 
 // send can ignore a failure. The entry may have been logged all the same, and only the log can tell.
-func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head) {
+func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head, timeline *phase.Timeline) {
+	sent := time.Now()
 	if !p.set.commits.IsFirst(p.Repo(), proposal, known) && !proposal.Barrier {
 		p.ExpectVerdict(p.set.commits.SwapTime())
 	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {
+		timeline.Add(phase.Forwarding, time.Since(sent)-head.Held())
+		timeline.Add(phase.Queued, head.Held()-head.Took())
+		timeline.Add(phase.Swapping, head.Took())
+		timeline.Note(slog.String("committer", committer.Name))
 		p.Learn(head, committer)
 	}
 }

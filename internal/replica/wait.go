@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -56,6 +57,11 @@ func (f *follower) waitLocked(ctx context.Context, done func() bool) error {
 	f.startAdvanceLocked()
 	w := &waiter{done: done, woken: make(chan struct{})}
 	f.waiters = append(f.waiters, w)
+	doing := phase.CatchingUp
+	if f.current == nil {
+		doing = phase.Opening
+	}
+	defer phase.Begin(ctx, doing|phase.OnLog).End()
 	f.mu.Unlock()
 	defer func() {
 		f.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/flow"
 )
@@ -25,25 +26,27 @@ func (s *server) logAccess(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
+		conn := flow.ConnOf(r.Context())
+		ctx, timeline := phase.Start(r.Context(), time.Duration(conn.Queued.Swap(0)))
+		r = r.WithContext(ctx) // A copy, since package http looks at the type of its own request's body.
 		grant, err := s.Keys.Verify(cmp.Or(auth.FromRequest(r), console.TokenOf(r)))
 		if err != nil {
 			grant = new(auth.Grant)
 		}
 		in, out := &countedBody{ReadCloser: r.Body}, &countedAnswer{ResponseWriter: w}
 		if r.Body != http.NoBody {
-			r = r.WithContext(r.Context()) // Package http looks at the type of its own request's body.
 			r.Body = in
 		}
-		begun, recorder, answered := time.Now(), &statusRecorder{ResponseWriter: out}, false
+		recorder, answered := &statusRecorder{ResponseWriter: out}, false
 		defer func() {
-			s.AccessLog.LogAttrs(r.Context(), slog.LevelInfo, "request",
+			line := append(make([]slog.Attr, 0, 24),
 				slog.String("id", w.Header().Get(requestIDHeader)), slog.String("from", r.RemoteAddr),
 				slog.String("forwarded_for", clip(r.Header.Get("X-Forwarded-For"))),
 				slog.String("method", clip(r.Method)), slog.String("path", clip(r.URL.Path)),
 				slog.Int("status", cmp.Or(recorder.status, http.StatusOK)), slog.Bool("aborted", !answered),
-				slog.Float64("seconds", time.Since(begun).Seconds()),
-				slog.Int64("bytes_in", in.bytes.Load()), slog.Int64("bytes_out", out.bytes.Load()+flow.ConnOf(r.Context()).Spliced.Swap(0)),
+				slog.Int64("bytes_in", in.bytes.Load()), slog.Int64("bytes_out", out.bytes.Load()+conn.Spliced.Swap(0)),
 				slog.String("subject", grant.Subject), slog.String("agent", grant.Agent), slog.String("token", grant.ID))
+			s.AccessLog.LogAttrs(ctx, slog.LevelInfo, "request", timeline.Report(line)...)
 		}()
 		next.ServeHTTP(recorder, r)
 		answered = true

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/server/flow"
 )
@@ -62,6 +63,7 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 	}
 	w.Header().Set(requestIDHeader, id)
 	ctx := context.WithValue(r.Context(), requestIDKey{}, id)
+	phase.Of(ctx).Note(slog.String("kind", kind))
 	ctx = bucket.WithCaller(ctx, priorityOf(kind, r))
 	done := o.storage.Watch()
 	defer done()

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 const (
@@ -45,7 +46,7 @@ func (f *File) EntriesEnd() int64 { return f.rowsStart - int64(f.Hash().Size()) 
 // Join writes entries as they are stored, and reads no row. A pack that is not all in memory needs a [Passing] source.
 func Join(ctx context.Context, w io.Writer, prefixes []Prefix) error {
 	ctx, cancel := context.WithCancel(ctx)
-	j := &joiner{ctx: ctx, meter: cost.Of(ctx), unread: prefixes, aheadBytes: minAheadBytes}
+	j := &joiner{ctx: phase.Aside(ctx), timeline: phase.Of(ctx), meter: cost.Of(ctx), unread: prefixes, aheadBytes: minAheadBytes}
 	defer j.meter.Release(readingAhead)
 	defer j.reads.Wait()
 	defer cancel()
@@ -69,9 +70,10 @@ func Join(ctx context.Context, w io.Writer, prefixes []Prefix) error {
 }
 
 type joiner struct {
-	ctx   context.Context
-	meter cost.Meter
-	reads sync.WaitGroup
+	ctx      context.Context
+	timeline *phase.Timeline
+	meter    cost.Meter
+	reads    sync.WaitGroup
 	// unread begins at offset of its first pack.
 	unread []Prefix
 	offset int64
@@ -111,6 +113,7 @@ func (j *joiner) await(first *joinedRead) {
 	defer waitingJoins.Add(-1)
 	j.aheadBytes = max(min(2*j.aheadBytes, j.aheadBytes+maxReadBytes, maxAheadBytes, share), minAheadBytes)
 	j.meter.Pause()
+	defer j.timeline.Begin(phase.OnFile).End()
 	<-first.done
 }
 

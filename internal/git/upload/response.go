@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pktline"
@@ -43,7 +44,8 @@ type explained interface {
 // the buffer is full, a small answer is one write, and one that fails early has
 // written nothing. After the first failed write, the rest is discarded.
 type response struct {
-	w io.Writer
+	w        io.Writer
+	timeline *phase.Timeline
 
 	// mu guards what follows from beginPack on, when the timer shares it.
 	mu        sync.Mutex
@@ -57,6 +59,7 @@ type response struct {
 
 	inPack      bool
 	hasPackData bool
+	sending     phase.Stretch
 	packetBytes int // 0 if the pack goes without a side band
 	quiet       bool
 	began       time.Time
@@ -182,7 +185,9 @@ func (r *response) beginPack(packetBytes int, quiet bool) {
 func (r *response) Write(data []byte) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.hasPackData = r.inPack
+	if r.inPack && !r.hasPackData {
+		r.hasPackData, r.sending = true, r.timeline.Begin(phase.Sending)
+	}
 	for rest := data; len(rest) > 0 && r.err == nil; {
 		room := r.size() - len(r.buffer)
 		if r.packetBytes > 0 {
@@ -240,6 +245,7 @@ func (r *response) close(err error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer r.releaseBuffer()
+	defer r.sending.End()
 	if r.timer != nil {
 		r.timer.Stop()
 		r.timer = nil

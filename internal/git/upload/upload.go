@@ -17,6 +17,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -96,6 +97,7 @@ func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *R
 		return err
 	}
 	out := newResponse(w)
+	out.timeline = phase.Of(ctx)
 	// The response must be closed in any case, or its keep-alives would go on.
 	return out.close(guard.Run(func() error {
 		switch req.Command {

@@ -233,6 +233,7 @@ func (s *Service) watchesClosely() bool { return s.answers.steady() && !s.config
 
 // forward is call for a peer. It calls doubt if that is silent or has stalled, and goes on waiting.
 func (s *Service) forward(ctx context.Context, call string, r route, p parcel, known Head, doubt func(error)) (Head, error) {
+	p.timed = s.config.Level.Format() >= wal.Format9
 	body, to := commitCallOf(r.repo, s.hint(r, known), p), r.to
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -249,12 +250,7 @@ func (s *Service) forward(ctx context.Context, call string, r route, p parcel, k
 	}
 	s.config.Watchdog.Heard(to)
 	s.answers.add()
-	took, n := binary.Uvarint(reply)
-	if n <= 0 {
-		return Head{}, errors.New("malformed answer to a commit call")
-	}
-	head, err := ParseHead(reply[n:])
-	head.took = time.Duration(took)
+	head, err := parseAnswer(reply, p)
 	s.noteAnswer(r, head)
 	return head, err
 }
@@ -326,18 +322,49 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 		return nil, err
 	}
 	head, err := s.commit(ctx, repo, known, p.requests(forwarded)...)
-	return answerOf(head), err
+	return answerOf(head, p), err
 }
 
-func answerOf(head Head) []byte { return head.AppendTo(binary.AppendUvarint(nil, uint64(head.took))) }
+// timesOf returns what precedes the head in the answer to a parcel.
+func timesOf(head *Head, p parcel) []*time.Duration {
+	if p.timed {
+		return []*time.Duration{&head.took, &head.held}
+	}
+	return []*time.Duration{&head.took}
+}
+
+func answerOf(head Head, p parcel) (answer []byte) {
+	for _, d := range timesOf(&head, p) {
+		answer = binary.AppendUvarint(answer, uint64(*d))
+	}
+	return head.AppendTo(answer)
+}
+
+func parseAnswer(answer []byte, p parcel) (Head, error) {
+	var timed Head
+	for _, d := range timesOf(&timed, p) {
+		value, n := binary.Uvarint(answer)
+		if n <= 0 {
+			return Head{}, errors.New("malformed answer to a commit call")
+		}
+		*d, answer = time.Duration(value), answer[n:]
+	}
+	head, err := ParseHead(answer)
+	head.took, head.held = timed.took, timed.held
+	return head, err
+}
 
 // commitCallOf returns three fields, and then any proposals: the repository, the head, and any stored record.
+// A timed call has an empty field before those.
 func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {
-	var stored []byte
+	var start, stored []byte
+	if p.timed {
+		start = wal.AppendField(nil, nil)
+	}
 	if p.stored != nil {
 		stored, p.proposals = p.stored.Encode(), nil
 	}
-	parts := [][]byte{wal.AppendField(wal.AppendField(wal.AppendField(nil, []byte(repo)), known.AppendTo(nil)), stored)}
+	parts := [][]byte{wal.AppendField(wal.AppendField(wal.AppendField(start, []byte(repo)), known.AppendTo(nil)), stored)}
 	for _, proposal := range p.proposals {
 		parts = append(parts, proposal.Bytes)
 	}
@@ -345,6 +372,9 @@ func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {
 }
 
 func parseCommitCall(body []byte) (repo wal.Repo, known Head, p parcel, err error) {
+	if first, rest, err := wal.CutField(body); err == nil && len(first) == 0 {
+		p.timed, body = true, rest
+	}
 	var fields [3][]byte
 	for i := range fields {
 		if fields[i], body, err = wal.CutField(body); err != nil {

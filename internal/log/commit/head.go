@@ -22,7 +22,15 @@ type Head struct {
 	encoded []byte
 	// took is how long its swap did, if this server made that or asked for it.
 	took time.Duration
+	// held is how long the committer had the parcel to which the head is its answer. An older server does not say.
+	held time.Duration
 }
+
+// Took returns how long the swap did, if [Service.Submit] has returned the head.
+func (h Head) Took() time.Duration { return h.took }
+
+// Held is Took with the wait for that swap.
+func (h Head) Held() time.Duration { return max(h.held, h.took) }
 
 // Known reports whether h is a head at all.
 func (h Head) Known() bool { return h.Index != nil }

@@ -60,6 +60,8 @@ type parcel struct {
 	proposals []wal.Proposal
 	// stored, unless nil, is sent in their place.
 	stored *wal.StoredRecord
+	// timed asks for [Head.Held] in the answer. A server that cannot read format 9 would refuse the call.
+	timed bool
 }
 
 func (p parcel) requests(from origin) (requests []*request) {
@@ -190,7 +192,7 @@ func (s *Service) serveGather(ctx context.Context, _ cluster.Member, body []byte
 	box, leave := s.enter(repo, p.proposals[0])
 	defer leave()
 	d := s.send(ctx, repo, box, p.proposals[0], Head{})
-	return answerOf(d.head), d.err
+	return answerOf(d.head, p), d.err
 }
 
 // enter counts a proposal as under way, until leave is called.

@@ -149,7 +149,7 @@ func (s *Service) Leading(repo wal.Repo) bool {
 
 // commit hands requests to this server's own committer, and returns a head that includes them all.
 func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, requests ...*request) (latest Head, err error) {
-	done := make(chan result, len(requests))
+	arrived, done := time.Now(), make(chan result, len(requests))
 	for _, r := range requests {
 		r.ctx = ctx
 		r.done = done
@@ -178,6 +178,7 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 			return Head{}, s.ctx.Err()
 		}
 	}
+	latest.held = time.Since(arrived)
 	return latest, nil
 }
 

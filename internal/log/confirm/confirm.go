@@ -24,6 +24,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
@@ -247,6 +248,7 @@ func (read *Read) Done() bool {
 func (read *Read) Head(ctx context.Context) (commit.Head, error) {
 	if !read.Done() {
 		cost.Of(ctx).Pause()
+		defer phase.Begin(ctx, phase.Confirming|phase.OnLog).End()
 	}
 	select {
 	case <-read.done:

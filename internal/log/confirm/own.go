@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -107,6 +108,7 @@ func (r *Reader) expectSwapLocked(after time.Duration) {
 // So will a read that was sent between since and the call, if enough is true of its head: one that is in flight, or
 // the last, if it was sent within maxOwnAge. Thus a receiver's read can overlap the swap that it checks.
 func (r *Reader) OwnHead(ctx context.Context, since time.Time, enough func(commit.Head) bool) (commit.Head, error) {
+	defer phase.Begin(ctx, phase.Confirming|phase.OnLog).End()
 	var (
 		own      *ownRead
 		ownDone  <-chan struct{}

@@ -14,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/hangup"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
@@ -131,6 +132,7 @@ var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, ExtraReturnError
 
 // send has a landing answered, by whichever server can.
 func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
+	defer phase.Begin(ctx, phase.Committing|phase.OnLog).End()
 	o.sent = time.Now()
 	body, err := o.encode()
 	if err := cmp.Or(err, cost.Of(ctx).Reserve(orderPurpose, orderCopies*int64(len(body))), hangup.Check(ctx)); err != nil {

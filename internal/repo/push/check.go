@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pack"
@@ -16,6 +17,7 @@ import (
 
 // check returns a push that leaves its tips whole, on a replica that has been confirmed. The caller must close it.
 func check(ctx context.Context, t Target, r Request, tips []git.ID) (*pusher, error) {
+	defer phase.Begin(ctx, phase.Checking).End()
 	p, passed := &pusher{Request: r, replica: t, tips: tips}, false
 	defer func() {
 		if !passed {
@@ -176,6 +178,7 @@ func effectiveLimits(limits ingest.Limits, settings wal.Settings) ingest.Limits 
 
 // recheck checks the push against the present generation.
 func (p *pusher) recheck(ctx context.Context) error {
+	defer phase.Begin(ctx, phase.Checking).End()
 	if p.Uploaded != nil {
 		return refusalOf(wal.Verdict{Code: wal.Stale})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -38,6 +39,7 @@ func (p *pusher) upload(ctx context.Context, e wal.Entry) (*storedPack, error) {
 	if p.stored != nil {
 		return p.stored, nil
 	}
+	defer phase.Begin(ctx, phase.Uploading).End()
 	content := p.result.Stored()
 	link := bucket.Link{Key: p.replica.Repo().NewKey(p.snapshot.Generation, wal.KindPack), Size: content.Len()}
 	if p.overtaken || link.Size >= intentBytes {

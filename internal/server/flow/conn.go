@@ -14,6 +14,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/credit"
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 // The one rule for slow clients. A client may keep the server waiting for StallTime, and earns back
@@ -102,6 +103,8 @@ type Conn struct {
 	net.Conn
 	// Spliced counts, for the access log, the bytes of an answer's body that did not pass through package http.
 	Spliced atomic.Int64
+	// Queued is the time, for the same, that a handshake and headers have waited for a processor.
+	Queued atomic.Int64
 
 	c      *Controller
 	socket socket
@@ -137,6 +140,7 @@ func (c *Conn) byAddress(branch string) []string { return []string{branch, c.add
 func (c *Conn) renew(ctx context.Context, path []string, idle bool) *Ticket {
 	t := &Ticket{c: c.c, conn: c, idle: idle, credit: credit.Full, arrived: now(), waiting: waitState{since: now()}, width: 1}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	t.timeline = phase.Of(ctx)
 	c.c.mu.Lock()
 	defer c.c.mu.Unlock()
 	c.c.root.leaf(path).add(t, c.ticket.Load()) // Before the last one goes, so that the account remembers what it has used.
@@ -188,7 +192,11 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if n == 0 {
 		return n, err
 	}
-	defer func(since time.Duration) { t.traffic.queued += now() - since }(now())
+	defer func(since time.Duration) {
+		queued := now() - since
+		t.traffic.queued += queued
+		c.Queued.Add(int64(queued))
+	}(now())
 	t.traffic.received += int64(n)
 	if c.hadToken.Load() && t.traffic.received == int64(n) && n <= briefHeaderBytes {
 		return n, err // A turn would double the cost of a refusal. The guard charges for the token.
@@ -293,11 +301,15 @@ func (t *Ticket) awaitClient(p *pace, setDeadline func(time.Time) error) (resume
 	begun := now()
 	t.waiting.since = begun - p.lag
 	t.waiting.silentSince = begun
+	doing := phase.Receiving
 	if p == &t.traffic.sending {
 		t.waiting.unreadUntil = begun + StallTime
+		doing = phase.Sending
 	}
+	stretch := t.timeline.Begin(doing | phase.OnClient)
 	_ = setDeadline(p.deadline()) // It fails only if the connection is closed.
 	return func(bytes int) {
+		stretch.End()
 		p.note(now()-begun, bytes)
 		t.c.mu.Lock()
 		defer t.c.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/hangup"
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 const (
@@ -201,6 +202,7 @@ func SayUnavailable(w http.ResponseWriter, r *http.Request, reason string) {
 }
 
 func (t *Ticket) begin(stage Stage, headerBytes int64) error {
+	defer t.timeline.Begin(phase.Admission).End()
 	repeated := t.conn.asked
 	t.conn.asked = true
 	if err := t.admitHeaders(headerBytes); err != nil {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 // Long answers that fill the link build a queue at its narrowest point, in which small answers and
@@ -114,6 +116,7 @@ func (t *Ticket) awaitLink(bytes int64) error {
 		t.c.mu.Unlock()
 		return nil
 	}
+	defer t.timeline.Begin(phase.Sending | phase.OnLink).End()
 	done, err := t.useLocked(t.ctx, linkTime, t.used[linkTime], 0)
 	// Time that a sleep overshot is made up for, up to one slice.
 	begin := max(l.free, now()-slice)

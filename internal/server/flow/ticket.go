@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/credit"
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 const (
@@ -32,9 +33,10 @@ type Ticket struct {
 	// credit is that of the repository, if the request is of a push.
 	credit credit.Credit
 	// large, unless zero, is the pool that it uses in place of largeMemory.
-	large  poolKind
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	large    poolKind
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	timeline *phase.Timeline
 	// sliceEnds is when Work has to ask again.
 	sliceEnds atomic.Int64
 	// asking lets one goroutine at a time wait for the request's turn.
@@ -149,6 +151,10 @@ func (t *Ticket) workUnless(ctx context.Context, handicap, maxWait, long time.Du
 	return err
 }
 
+var waitIn = [queueCount]phase.Phase{
+	processors: phase.OnProcessor, longSteps: phase.OnProcessor, bucketCalls: phase.OnBucket, linkTime: phase.OnLink, revocations: phase.OnOthers,
+}
+
 // awaitTurnLocked returns a turn that has begun, or nil if the ticket is not counted. It releases the lock meanwhile.
 func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int, rank, maxWait time.Duration) (*turn, error) {
 	if t.account == nil || ctx.Err() != nil {
@@ -173,6 +179,7 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 		t.c.ledger.queue(1)
 		defer t.c.ledger.queue(-1)
 	}
+	defer t.timeline.Begin(waitIn[kind]).End()
 	t.waiting.queued[kind]++
 	defer func() { t.waiting.queued[kind]-- }()
 	var timeout <-chan time.Time
@@ -338,6 +345,7 @@ func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
 	t.c.wakeLocked()
 	ctx, done := t.c.config.Wait(t.ctx)
 	defer done()
+	defer t.timeline.Begin(phase.OnMemory).End()
 	t.waiting.onMemory++
 	err := t.awaitLocked(ctx, w.granted, w.timeout.C, kind.String())
 	t.waiting.onMemory--

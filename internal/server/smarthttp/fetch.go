@@ -2,12 +2,14 @@ package smarthttp
 
 import (
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/repo/access"
@@ -92,6 +94,12 @@ func (x *exchange) fetch() error {
 		x.w.sendError(err.Error())
 		return nil
 	}
+	doing, command := phase.Planning, "fetch"
+	if request.Command == upload.CommandListRefs {
+		doing, command = phase.Listing, "ls-refs"
+	}
+	phase.Of(x.ctx).Note(slog.String("command", command))
+	defer phase.Begin(x.ctx, doing).End()
 	// Git shows its token to a public repository only when it pushes.
 	request.MayPush = x.caller.Grant == nil || x.caller.Grant.Access >= auth.Write
 	x.caller.Warmup().Prefetch(request.Prefixes)

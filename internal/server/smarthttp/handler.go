@@ -31,6 +31,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/git/pktline"
 	"kedge.dev/kedge/internal/git/upload"
@@ -161,6 +162,9 @@ func (x *exchange) serve() error {
 	}
 	defer x.caller.Close()
 	x.view = newView(x.Route.view, x.caller.Grant)
+	if x.listing {
+		defer phase.Begin(x.ctx, phase.Listing).End()
+	}
 	return endpoints[i].serve(x)
 }
 

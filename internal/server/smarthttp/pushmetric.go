@@ -3,12 +3,14 @@ package smarthttp
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/reply"
 )
@@ -46,5 +48,6 @@ func (x *exchange) countPush(begun time.Time, err error) {
 	case refused, denied && denial.Status < http.StatusInternalServerError:
 		outcome = outcomeRefused
 	}
+	phase.Of(x.ctx).Note(slog.String("outcome", outcome))
 	x.PushSeconds.WithLabelValues(outcome).Observe(time.Since(begun).Seconds())
 }

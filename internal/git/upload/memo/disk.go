@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 // maxHalfValues bounds the index of one half of a Disk, which is in the heap.
@@ -96,6 +97,7 @@ func (d *Disk) Turn(ctx context.Context, key Key) (end func(), _ error) {
 		return sync.OnceFunc(func() { d.turns.Delete(key); close(own) }), nil
 	}
 	cost.Of(ctx).Pause()
+	defer phase.Begin(ctx, phase.OnOthers).End()
 	select {
 	case <-other.(chan struct{}):
 		// If the value was not remembered, all who waited make it at once, and not one after another.

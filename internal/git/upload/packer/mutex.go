@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/phase"
 )
 
 // A Mutex is a lock around work that requests share. A wait for it can be
@@ -23,6 +24,7 @@ func (l *Mutex) Acquire(ctx context.Context) error {
 		return nil
 	}
 	cost.Of(ctx).Pause()
+	defer phase.Begin(ctx, phase.OnOthers).End()
 	return l.sem.Acquire(ctx, 1)
 }
 
