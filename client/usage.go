@@ -7,7 +7,7 @@ import (
 	"path"
 )
 
-// Usage is the bytes that a repository or an owner stores. See docs/usage.md.
+// Usage is the bytes that a repository or an owner stores. See docs/limits.md.
 type Usage struct {
 	Name string `json:"name"`
 	// Bytes includes LFSBytes.

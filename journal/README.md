@@ -318,6 +318,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Other
 
 1. [The README's tests on 2 cores and on 16](measurements/everyday-tests.md)
+1. [The figures of format 9, before its last round](measurements/figures-before-the-last-round.md)
 
 ## Reviews
 
