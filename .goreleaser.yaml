@@ -24,7 +24,9 @@ nfpms:
     contents:
       - {src: deploy/kedge.service, dst: /lib/systemd/system/kedge.service}
       - {src: deploy/kedge.env, dst: /etc/kedge/kedge.env, type: config|noreplace, file_info: {mode: 0600}}
-      - {src: docs/*, dst: /usr/share/doc/kedge/}
+      - {src: docs/*, dst: /usr/share/doc/kedge/docs/}
+      - {src: README.md, dst: /usr/share/doc/kedge/README.md}
+      - {src: SECURITY.md, dst: /usr/share/doc/kedge/SECURITY.md}
       - {src: CHANGELOG.md, dst: /usr/share/doc/kedge/CHANGELOG.md}
       - {src: deploy/alerts.yml, dst: /usr/share/kedge/alerts.yml}
       - {src: deploy/dashboard.json, dst: /usr/share/kedge/dashboard.json}

@@ -125,6 +125,28 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
+// The packages ship these pages without the source, as .goreleaser.yaml says.
+func TestPackagedPagesLinkOnlyToEachOther(t *testing.T) {
+	pages, _ := filepath.Glob("docs/*.md") // The pattern is well formed.
+	pages = append(pages, "README.md", "CHANGELOG.md", "SECURITY.md")
+	for _, page := range pages {
+		source, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		links, _ := outline(source)
+		for _, link := range links {
+			path, _, _ := strings.Cut(link, "#")
+			if path == "" || strings.Contains(path, "://") {
+				continue
+			}
+			if !slices.Contains(pages, filepath.Join(filepath.Dir(page), path)) {
+				t.Errorf("%s links to %s, which the packages lack; name it without a link", page, link)
+			}
+		}
+	}
+}
+
 func TestJournalIndexIsCurrent(t *testing.T) {
 	if out, err := exec.CommandContext(t.Context(), "go", "run", "./lab/journal", "check").CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)

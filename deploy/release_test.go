@@ -59,6 +59,7 @@ func TestReleaseRunsTheMainJob(t *testing.T) {
 		cmp archive/kedge package/usr/bin/kedge
 		cmp source/deploy/kedge.service package/lib/systemd/system/kedge.service
 		cmp source/CHANGELOG.md package/usr/share/doc/kedge/CHANGELOG.md
+		diff -r source/docs package/usr/share/doc/kedge/docs
 		cmp source/deploy/alerts.yml package/usr/share/kedge/alerts.yml
 		cmp source/deploy/dashboard.json package/usr/share/kedge/dashboard.json
 		test "$(stat -c %a package/etc/kedge/kedge.env)" = 600

@@ -39,9 +39,15 @@ type bucketCopyCommand struct {
 }
 
 func (*bucketCopyCommand) Help() string {
-	return `Servers can start on the copy, with the same secret. Each repository in it is whole, even if this command is killed. Pushes that are later than the copy are lost with the source. If the source has lost or damaged a key, or has an older one, the copy keeps its own, and each pass fails. Once a server has run on it, nothing more is copied there. Example:
+	return `Once the copy is promoted, servers can start on it, with the same secret. Each repository in it is whole, even if this command is killed. Pushes that are later than the copy are lost with the source. If the source has lost or damaged a key, or has an older one, the copy keeps its own, and each pass fails. Example:
 
-    kedge bucket copy s3://acme-git s3://acme-git-copy --follow 10s`
+    kedge bucket copy s3://acme-git s3://acme-git-copy --follow 10s
+
+While a pass fails for such a key, the copy's time stands still and nothing in it expires. --accept takes no damaged key or lower format level, and deletes neither keys/data nor format/level. Before you accept an index, resume its repository if that is held, or begin it again if the index is lost. A new copier ends a running --follow, so add the flag to that one.
+
+A pass also fails if either bucket has lost or damaged a file: run kedge repair on it, from the other. Only kedge verify finds bytes that changed under the same ETag. It fails too if the source's format level is newer than this build, so upgrade the copier, or if the last pass was over 30 million records ago, since a rollback could not be ruled out.
+
+Until the copy is promoted, only kedge verify, export and repair work on it.`
 }
 
 func (c *bucketCopyCommand) Run(ctx context.Context) error {

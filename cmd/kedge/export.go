@@ -27,7 +27,14 @@ func (*exportCommand) Help() string {
 	return `The result has every ref, what the refs reach, and its LFS objects. With --bucket it needs only permission to read. An administrator can export a deleted repository for as long as it can be undeleted. It is read back with git, and synced. If the bucket has lost a file or lacks an LFS object, it exports all that is whole, lists what it left out, and exits with status 3. Examples:
 
     kedge export acme/web web.git --bucket s3://acme-git
-    kedge export acme/web before.git --at 1041`
+    kedge export acme/web before.git --at 1041
+
+The export lists the objects that have been purged, and an import bans them again. It has no settings, webhooks, checks, or values that a mirror has dropped. To keep the settings, save the output of kedge repo show --json as web.json, and restore them with:
+
+    jq -r '.settings | del(.revision) | to_entries[] | select(.value != null) | "\(.key)=\(.value)"' web.json |
+      xargs -d '\n' kedge repo set acme/web --keep-namesakes
+
+After a loss, an earlier --at may save more. If part of the log is lost, a refused push looks like an accepted one. So the refs that changed later are left out, and listed with their likeliest values in the file unproven-refs. That can be all of them, if the repository may have been deleted. Their other values are kept as refs/rescued/ID.`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {

@@ -24,7 +24,9 @@ type gcCommand struct {
 func (*gcCommand) Help() string {
 	return `It returns when all that may be deleted is deleted. What any ref reached within the servers' --retain is kept. Time counts only while a server runs. If that or a running clone keeps more, it says so, and exits with status 3. Servers do this by themselves, so it is never required. Example:
 
-    kedge repo gc acme/web --dry-run`
+    kedge repo gc acme/web --dry-run
+
+If it fails with 409 because the repack is too costly for a server, run it with --bucket.`
 }
 
 func (c *gcCommand) Run(ctx context.Context) error {

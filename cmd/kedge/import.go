@@ -46,7 +46,11 @@ func (*importCommand) Help() string {
 
 With --replace the servers stay up, protections apply, and it lists the refs that it changed. Their old values are kept for the retention window:
 
-    kedge import --replace acme/web backup.git`
+    kedge import --replace acme/web backup.git
+
+--replace can change 3 million refs on servers with --memory 2GiB, and fewer with less. It sends one pack of up to --max-push-bytes. For more, first import with --force.
+
+Importing an export bans what had been purged from it, which needs an administrator's token. If the source's LFS objects are in an alternate, set its lfs.storage to that folder.`
 }
 
 func (c *importCommand) Validate() error { return c.check() }

@@ -28,7 +28,13 @@ func (*limitsCommand) Help() string {
 
     kedge limits
     kedge limits owner:acme bytes=500GB repositories=10000
-    kedge limits 'subject:*' requests=200 refs=default`
+    kedge limits 'subject:*' requests=200 refs=default
+
+A client that uses eight servers gets eight times the rate of requests. Readers of a public repository who have no other access share a separate allowance.
+
+Bytes are those of pushes, API commits, restores and LFS objects. A deleted repository counts for as long as it can be undeleted, and undeleting may go on to twice the limit of repositories. A fork counts as a repository, and its shared files count only once its parent no longer needs them. A day begins at midnight UTC, and what a token deletes is taken off what it has added that day.
+
+Servers share these counts in the background, so a flood can exceed a limit by two seconds' worth, plus 0.1% for each server. An owner is recounted when its limits are set or reached, so the first push after a collection may still be refused. Some thousands of accounts can have limits of their own.`
 }
 
 func (c *limitsCommand) Run(ctx context.Context) error {

@@ -54,7 +54,27 @@ func (*mirrorCommand) Help() string {
     kedge mirror acme/web https://git.example.com/web.git --only 'agent/*' --follow 1s --push
     kedge mirror acme/web https://git.example.com/web.git --except 'agent/*' --finish
     kedge mirror '*' https://old-kedge.example.com --other-token "$OLD"
-    kedge mirror acme/web --list-dropped`
+    kedge mirror acme/web --list-dropped
+
+A pass is held back, and changes no ref, if:
+
+  - the source lists nothing, has lost over half of its refs and more than four, or has lost or hides its default branch;
+  - the source lists a ref that has no value, or that Git cannot read;
+  - the two sides have no commit in common, or the other Kedge has another repository under that name;
+  - Kedge has work that the source lacks when a mirror begins, or when its URL or patterns change;
+  - the source is public, and a private repository here has a history that may not have come from it;
+  - --only matches no ref, or --finish has another URL or other patterns than the mirror, or a token whose view hides refs;
+  - the mirror has been finished or replaced, or its repository has been deleted.
+
+One pass with --force overrides these, and can run beside a mirror that follows. It keeps the values that it replaces. But if another Kedge's repository is not the one that was copied, or has shed a private history, --force deletes the copy, with its webhooks and dropped values, and makes a new one. It overwrites refs that take pushes here only if you name the repository, and never with --finish under a name that has had a mirror.
+
+--finish can be run again at any time. For a finished mirror it changes no ref: it copies late LFS objects, and fails if the source has a value that Kedge never had. Give it the first mirror's --work-dir, if that had one.
+
+From another Kedge, --finish needs a token that can read the whole pattern, and fails while a landing waits for checks there. Finish a repository that has its own mirror first. A copy becomes private before its next refs arrive. It becomes public only once it has no history that its source may not show; to publish it anyway, set public_read. Of two names that differ only in case, mirror the second by its URL under another name.
+
+LFS objects are copied before their refs, and one that is refused holds back the refs that need it. If the source has no LFS server, set external_lfs. A shallow source is refused, and a symbolic ref becomes a plain one. A long history arrives in slices, under temporary refs in refs/kedge.
+
+--push never writes a symbolic ref. It copies a ref that someone else has changed only once that is back at a value that came from Kedge. Its lag grows with the number of refs, so to copy a large repository to another Kedge, run the mirror from that side.`
 }
 
 func (c *mirrorCommand) Validate() error {

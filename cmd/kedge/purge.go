@@ -21,7 +21,15 @@ type purgeCommand struct {
 func (*purgeCommand) Help() string {
 	return `It removes the objects, and all that reaches them, from the repository and its forks, and bans them for good. An LFS pointer takes its object with it. It refuses while a ref reaches one, so rewrite or delete those refs first. If it could not reach every fork, it says so, and exits with status 3. It can be run again. Example:
 
-    kedge repo purge acme/web $(git rev-parse OLD-COMMIT:.env)`
+    kedge repo purge acme/web $(git rev-parse OLD-COMMIT:.env)
+
+The ban binds later repositories of the name, so a fork or an undelete that would bring an object back is refused. A value that a mirror has dropped is given up if it reaches one. Until the retention window has passed, gc may free nothing in the repository.
+
+A repository keeps an LFS object while it stores another pointer to it. The purge names that pointer, so purge it too. If it says that a pointer with CRLF or an extension was not stored, name the one that Git LFS would write:
+
+    git lfs pointer --file=FILE | git hash-object --stdin
+
+Builds before format 7 did not record every fork and undelete. A purge then changes only the repositories that it can show to be related, and reports the others that have the objects. Purge each of those by name.`
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {

@@ -22,7 +22,11 @@ func (*repairCommand) Help() string {
 	return `It reads all of the repository from the bucket, and puts back each file that is missing or damaged, if the copy has the right hash. It works on the bucket itself, and only reads the copy. Servers may stay up, and resume by themselves. It fails if any file is still lost. Examples:
 
     kedge repair acme/web --bucket s3://acme-git --from /var/cache/kedge
-    kedge repair acme/web --bucket s3://acme-git --from s3://acme-git-copy`
+    kedge repair acme/web --bucket s3://acme-git --from s3://acme-git-copy
+
+A cache has no LFS objects, and no files under 256 KiB. To repair an LFS object of over 256 MiB from a clone, first try to download it, so that the server finds the damage.
+
+It also covers the name's deleted repositories, and files that only forks need. It cannot protect a deleted fork whose files its parent has replaced: undelete the fork, and repair again. If the table of LFS objects is lost with no copy, it writes a new one. Every pointer whose object is absent may then count as lost. For a lost index, use kedge bucket take-back.`
 }
 
 func (c *repairCommand) Run(ctx context.Context) error {

@@ -27,7 +27,9 @@ type bucketTakeBackCommand struct {
 func (*bucketTakeBackCommand) Help() string {
 	return `It is for a key that the bucket has lost, or has damaged or in an older version. An index comes with the files that it needs. Changes that are later than the copy are not brought back. Servers may stay up. Example:
 
-    kedge bucket take-back s3://acme-git-copy s3://acme-git index/acme/web`
+    kedge bucket take-back s3://acme-git-copy s3://acme-git index/acme/web
+
+Given one of the empty keys under forks/, expiring/, hooks/, revoked/ or erased/, it puts back all that are lost of that kind. After you take back an index of the owner _kedge, repeat the later revocations. If the key has changed since it went wrong, export those changes before you give --force. A damaged limits/table that no copy has must be deleted, and the limits set again.`
 }
 
 func (c *bucketTakeBackCommand) Run(ctx context.Context) error {

@@ -24,7 +24,9 @@ func (*undeleteCommand) Help() string {
 
     kedge repo undelete acme/web
     kedge repo undelete acme/web --list
-    kedge repo undelete acme/web --deletion 1041 --as acme/web-old`
+    kedge repo undelete acme/web --deletion 1041 --as acme/web-old
+
+Its webhooks get new ids, its waiting landings are gone, and its branches' time to expiry starts again. After 32 undeletes, each with new LFS objects, it must be exported and imported before it can be forked.`
 }
 
 func (c *undeleteCommand) Run(ctx context.Context) error {

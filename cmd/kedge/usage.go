@@ -13,6 +13,10 @@ type usageCommand struct {
 	remoteFlags
 }
 
+func (*usageCommand) Help() string {
+	return `It counts packs, the log, ref tables and LFS objects, including those that await collection. It leaves out the log's index and unfinished uploads. A file that forks share counts for the repository that stored it, even if that is deleted and the forks are another owner's. It lists the bucket, so millions of files take minutes.`
+}
+
 func (c *usageCommand) Run(ctx context.Context) error {
 	c.onlyReads = true
 	list := (*client.Client).Usage

@@ -14,7 +14,9 @@ type verifyCommand struct {
 func (*verifyCommand) Help() string {
 	return `It reads all that the log names from the bucket, and checks every hash, every Git and LFS object, and that each retained ref value is whole. It writes nothing, and fails if anything is wrong. Example:
 
-    kedge verify acme/web --bucket s3://acme-git`
+    kedge verify acme/web --bucket s3://acme-git
+
+Format 4 only counted its LFS uploads. So in a repository that had some, this fails for each pointer that has no object. Upload or repair those objects. If they were never uploaded, set external_lfs=true, run kedge repo gc, and set that back.`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {

@@ -5,6 +5,11 @@
 // The secret itself signs nothing. Each use of it (tokens, gossip, peer calls)
 // has its own derived key, so a signature made for one is worthless for the
 // others. docs/security.md gives the format. Start with [Keys.Verify] and [Grant].
+//
+// A token is checked each time a request uses its repository. A revoked token's answer is cut off within 256 KiB, and its gc, purge, verify or
+// sweep stops. A server that cannot read the list of revocations refuses all tokens. If the clocks of a server and the store differ, nbf goes
+// by the earlier and exp by the later. A request that loses access because its repository is made private sees nothing that was written
+// afterwards.
 package auth
 
 import (

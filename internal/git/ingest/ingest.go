@@ -19,6 +19,14 @@
 // A thin pack stays thin, and objects that are already live are left out.
 // Whatever grows with the push is in scratch space, so a small push touches no
 // disk and a large one little heap.
+//
+// # Sizes
+//
+// The limit on a push bounds a pack both as it is sent and as it is stored. The two differ because a delta is stored whole if it or its base
+// is over 32 MiB, if its base is over 32 times its size, if it is empty, or if it is the 51st of a chain. Whatever that limit is, what is
+// stored whole may take only 64 MiB, plus 32 times the pack, plus its stored bases. So one edit of a large file always passes. A pack's
+// objects may add up to 1,000 times the pack, plus the lesser of 4 GiB and 1,000 times the limit. An object's compressed bytes may be padded
+// to twice its size, plus 4 KiB, and tags may be nested 64 deep.
 package ingest
 
 import (

@@ -6,6 +6,9 @@
 //
 // Only bytes whose hash has been checked are written. They are checked again when
 // they are read, and an object that the bucket has damaged can be pushed again.
+//
+// An upload to a free name joins the next repository of that name, or is removed after the retention window. If another subject creates that
+// repository, only the uploader sees the object, until the uploader pushes there.
 package lfs
 
 import (

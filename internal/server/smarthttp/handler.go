@@ -17,6 +17,27 @@
 //
 // Each request can stand alone, so each may go to a different server. On a client's own connection,
 // a fetch may instead have the snapshot of its listing (fetchlisted.go).
+//
+// # What clients can observe
+//
+// Git carries a position unless its own connection ends between the listing and the pack. libgit2 and go-git carry one if any proxy sets
+// X-Forwarded-Proto or the server has a public URL. JGit needs a server that can tell its own URL, isomorphic-git needs its own connection,
+// and Dulwich needs either.
+//
+// Where the active view may have left refs out, a push of several refs may delete only those that were written, or that a writer fetched by
+// name, within the retention window. Up to 256 of them may be outside the 16,384 refs that were used last. One deletion alone always passes.
+// The rule also binds forks, and repositories whose past is unknown.
+//
+// A request for a relative submodule can look like a view of its parent. It is refused if a branch has that submodule. So that no agent can
+// block another, only a submodule of the default branch refuses LFS uploads, a view that has refs, or a token whose view or prefix covers it.
+// Of other branches, 512 names are recorded, and up to 128 of each.
+//
+// Deepening counts from the nearest shallow commit, as Git's server has done since 2.55. It cuts nothing that the client has of the fetched
+// refs, and may shorten another ref, as Git's does. A shallow fetch by date or by exclusion stops at a merge if it leaves out any parent.
+//
+// The filter of folders may take 16 KiB, and combines only with blob:none and blob:limit. The folder "." means the files at the top. A later
+// fetch gets what changed in the folders, and every tree that changed. A history of over about 64 commits or 100,000 changes is sent as for
+// blob:none. Git's own sparse:oid=REV:PATH is refused.
 package smarthttp
 
 import (
