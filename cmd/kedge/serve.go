@@ -90,7 +90,7 @@ type serveCommand struct {
 	// Give it only while you shorten the window on purpose. See journal/bugs/fixed/shorter-retain-destroys-history.md.
 	ShortenRetainFrom time.Duration `placeholder:"DURATION" help:"The bucket's present retention, to say that a shorter --retain is meant."`
 	SweepEvery        time.Duration `default:"168h" help:"How often the cluster collects the repositories that are idle. 0 means never."`
-	SweepRate         int           `default:"1000" help:"How many repositories a second that sweep visits, on all servers together."`
+	SweepRate         int           `default:"1000" help:"The most repositories a second that this sweep visits, on all servers together. It is spread over half its period."`
 	MaxPushBytes      byteSize      `default:"64GiB" help:"Largest push."`
 	MaxObjectBytes    byteSize      `default:"2GiB" help:"Largest file."`
 	// WebhookPrivate lets hooks reach receivers on your own network. The gain was not measured. It is off because any

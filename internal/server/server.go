@@ -281,6 +281,11 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		Gate: s.gate, Bucket: s.bucket, LFS: s.lfs, Log: s.Log, Revocations: s.revoked,
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: s.unready}),
 	})
+	s.startSweeps(ctx, isNewBucket)
+	return s.stop, nil
+}
+
+func (s *server) startSweeps(ctx context.Context, isNewBucket bool) {
 	if isNewBucket {
 		// That takes three calls now, and a read of every log once an import has begun. If it fails, the sweep makes up for it.
 		_ = s.maintenance.Forks.Relist(ctx, func(string) {})
@@ -291,7 +296,6 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	if s.SweepEvery > 0 {
 		s.maintenance.SweepEvery(s.SweepEvery, float64(s.SweepRate), sweeps)
 	}
-	return s.stop, nil
 }
 
 // settleRehearsal follows the check of the secret, so that a server which cannot start ends none.
