@@ -113,7 +113,7 @@ func TestLinksLeadSomewhere(t *testing.T) {
 		} else if link.Fragment != "" && !slices.Contains(anchors[target], link.Fragment) {
 			t.Errorf("%s: %s leads to no heading", r.page, r.link)
 		}
-		indexed[target] = indexed[target] || r.page == "journal/README.md"
+		indexed[target] = indexed[target] || r.page == "journal/README.md" || r.page == "journal/INDEX.md"
 	}
 	for page := range anchors {
 		if strings.HasPrefix(page, "journal/") && !indexed[page] {

@@ -1,8 +1,8 @@
 # A log's backlog holds back new pushes
 
-Topic: the log.
+Topic: the log (replaced).
 
-2027-01-08. This stands. It adds to [the window](push-window.md) and [the log's two ceilings](ceilings-of-the-log.md).
+2027-01-08. [Credits](credits.md) have replaced this. It added to [the window](push-window.md) and [the log's two ceilings](ceilings-of-the-log.md).
 
 ## The problem
 

@@ -1,8 +1,8 @@
 # Long reads are planned from a commit graph that lists changes
 
-Topic: refs and objects.
+Topic: refs and objects (mostly replaced).
 
-2027-01-05. This decision stands, but [a later entry](../measurements/reads-after.md) replaces its figures and retunes its choice of bases. It replaces the remembered marks of [an earlier entry](serving-fetches.md#full-clones).
+2027-01-05. [Graphs in packs](graphs-in-packs.md) have replaced its layers, and [a later entry](../measurements/reads-after.md) replaces its figures and retunes its choice of bases. It replaces the remembered marks of [an earlier entry](serving-fetches.md#full-clones).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 Topic: checking.
 
-2027-01-05. The fault check had passed on a build with most of [those bugs](../README.md#bugs). It killed, paused and cut off, but no operator made a mistake in it,
+2027-01-05. The fault check had passed on a build with most of [those bugs](../INDEX.md#bugs). It killed, paused and cut off, but no operator made a mistake in it,
 the store never gave a false answer, and no request lay unread. [Five drills](../../lab/torture.md#the-drills) now stage those kinds. They found no new bug.
 
 Each was run on 8fbd709, the build before the fixes, or with a fix taken out:

@@ -1,6 +1,6 @@
 # Forks hold their parent's files, and then look again
 
-Topic: around Git.
+Topic: around Git (replaced).
 
 [Pins](pins.md) have replaced this.
 

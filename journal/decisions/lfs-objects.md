@@ -1,6 +1,6 @@
 # Where LFS objects live, and when they go
 
-Topic: around Git.
+Topic: around Git (mostly replaced).
 
 This stands in part. Since 2027-01-04 [a key also ends in a log position](lfs-forks-and-repair.md), and a fork no longer
 sees what its parent gains later.

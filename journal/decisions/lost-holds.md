@@ -1,6 +1,6 @@
 # A fork that has lost its hold copies what it borrows
 
-Topic: around Git.
+Topic: around Git (replaced).
 
 2027-01-05. [Pins](pins.md) have replaced holds, and keep the copying. It added to [how forks hold their parent's files](forks.md).
 

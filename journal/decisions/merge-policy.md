@@ -1,6 +1,6 @@
 # When to merge packs
 
-Topic: upkeep.
+Topic: upkeep (replaced).
 
 The rule that was chosen here has been [replaced](upkeep-rules.md). The problem and the method stand.
 

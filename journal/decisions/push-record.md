@@ -1,6 +1,6 @@
 # An attempt that failed: the record of `mirror --push` in the bucket
 
-Topic: around Git.
+Topic: around Git (replaced).
 
 Lag and a rollback on the other host leave both sides in the same state, so only a record can tell them apart. That is a file in the work folder. It is [lost with the folder](../bugs/fixed/push-mirror-has-no-record.md), and [took a repair for a rollback](../bugs/fixed/push-mirror-stays-stuck-after-a-repair.md).
 

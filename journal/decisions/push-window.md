@@ -1,6 +1,6 @@
 # An overloaded server refuses pushes at once, by a window
 
-Topic: refs and objects.
+Topic: refs and objects (replaced).
 
 2027-01-08. [Credits](credits.md) have replaced this. For pushes it replaced the pace of [the entrance](../measurements/flow-under-load.md#overload), which fetches keep.
 

@@ -1,6 +1,6 @@
 # Telling a restored log from the one that it replaced
 
-Topic: the log.
+Topic: the log (mostly replaced).
 
 2027-01-04. The fingerprint stands. The advice to put an index back by hand is superseded by
 [restoring forward](restoring-forward.md).

@@ -13,58 +13,63 @@ import (
 //go:embed head.txt
 var head string
 
+const indexHead = "# The rest of the journal\n\n[The first page](README.md) lists the decisions that stand. This one is generated with it.\n"
+
 var (
 	topics  = []string{"the log", "refs and objects", "upkeep", "storage and the cluster", "around Git", "the code", "checking", "other"}
 	classes = []string{"lost data", "wrong answer", "security", "crash or hang", "broken promise", "test"}
 
-	topicLine  = regexp.MustCompile(`(?m)^Topic: ([^.(\n]+?)( \(.*\))?\.`)
-	statusLine = regexp.MustCompile(`\*\*(Open|Partly fixed|Fixed|The contract|Outside the model)\.\*\* Class: ([a-z ]+)\.`)
+	topicLine    = regexp.MustCompile(`(?m)^Topic: ([^.(\n]+?)( \(.*\))?\.`)
+	replacedNote = regexp.MustCompile(`\((mostly )?replaced\)$`)
+	statusLine   = regexp.MustCompile(`\*\*(Open|Partly fixed|Fixed|The contract|Outside the model)\.\*\* Class: ([a-z ]+)\.`)
 )
 
 // A section of the index lists one folder, by group.
 type section struct {
-	heading, folder string
-	groups          []string
-	statuses        []string // that a bug in this folder may have
+	page, heading, folder string
+	groups                []string
+	statuses              []string // that a bug in this folder may have
 }
 
 var sections = []section{
-	{"## Decisions", "decisions", topics, nil},
-	{"## Measurements", "measurements", topics, nil},
-	{"## Reviews", "reviews", nil, nil},
-	{"## Bugs\n\n### Open", "bugs/open", classes, []string{"Open", "Partly fixed"}},
-	{"### Fixed, or no bugs", "bugs/fixed", classes, []string{"Fixed", "The contract", "Outside the model"}},
+	{firstPage, "## Decisions", "decisions", topics, nil},
+	{indexFile, "## Decisions that were replaced", "decisions", topics, nil},
+	{indexFile, "## Measurements", "measurements", topics, nil},
+	{indexFile, "## Reviews", "reviews", nil, nil},
+	{indexFile, "## Bugs\n\n### Open", "bugs/open", classes, []string{"Open", "Partly fixed"}},
+	{indexFile, "### Fixed, or no bugs", "bugs/fixed", classes, []string{"Fixed", "The contract", "Outside the model"}},
 }
 
-// index returns the text of the index. It holds no counts, and Markdown numbers its lists,
+// pages returns the text of the first page and of the index, by file. They hold no counts, and Markdown numbers their lists,
 // so that two changes which each add an entry merge.
-func index() (string, error) {
-	var out strings.Builder
-	out.WriteString(head)
+func pages() (map[string]string, error) {
+	pages := map[string]string{firstPage: head, indexFile: indexHead}
 	for _, s := range sections {
 		files, err := filepath.Glob("journal/" + s.folder + "/*.md")
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		lists := map[string]string{}
 		for _, file := range files {
 			group, item, err := s.read(file)
 			if err != nil {
-				return "", fmt.Errorf("%s: %w", file, err)
+				return nil, fmt.Errorf("%s: %w", file, err)
 			}
-			lists[group] += "1. " + item + "\n"
+			if s.folder != "decisions" || replacedNote.MatchString(item) == (s.page == indexFile) {
+				lists[group] += "1. " + item + "\n"
+			}
 		}
-		fmt.Fprintf(&out, "\n%s\n", s.heading)
+		pages[s.page] += "\n" + s.heading + "\n"
 		if s.groups == nil {
-			out.WriteString("\n" + lists[""])
+			pages[s.page] += "\n" + lists[""]
 		}
 		for _, group := range s.groups {
 			if lists[group] != "" {
-				fmt.Fprintf(&out, "\n#### %s%s\n\n%s", strings.ToUpper(group[:1]), group[1:], lists[group])
+				pages[s.page] += fmt.Sprintf("\n#### %s%s\n\n%s", strings.ToUpper(group[:1]), group[1:], lists[group])
 			}
 		}
 	}
-	return out.String(), nil
+	return pages, nil
 }
 
 // read returns an entry's group, and its item in that group's list.

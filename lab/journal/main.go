@@ -1,4 +1,4 @@
-// Journal generates journal/README.md, and moves a bug's entry from open to fixed. It runs at the top of the repository.
+// Journal generates journal/README.md and journal/INDEX.md, and moves a bug's entry from open to fixed. It runs at the top of the repository.
 package main
 
 import (
@@ -7,7 +7,10 @@ import (
 	"os"
 )
 
-const indexFile = "journal/README.md"
+const (
+	firstPage = "journal/README.md" // lists the decisions that stand
+	indexFile = "journal/INDEX.md"  // lists every other entry
+)
 
 func main() {
 	if err := run(os.Args[1:]); err != nil {
@@ -30,21 +33,19 @@ func run(args []string) error {
 	default:
 		return errors.New("usage: go run ./lab/journal [check | fixed NAME...]")
 	}
-	text, err := index()
-	if err != nil {
-		return err
+	texts, err := pages()
+	for file, text := range texts {
+		err = errors.Join(err, os.WriteFile(file, []byte(text), 0o644))
 	}
-	return os.WriteFile(indexFile, []byte(text), 0o644)
+	return err
 }
 
 func check() error {
-	want, err := index()
-	if err != nil {
-		return err
-	}
-	got, err := os.ReadFile(indexFile)
-	if err == nil && string(got) != want {
-		return errors.New(indexFile + " is out of date: run `go run ./lab/journal`")
+	texts, err := pages()
+	for file, want := range texts {
+		if got, err := os.ReadFile(file); err != nil || string(got) != want {
+			return errors.Join(errors.New(file+" is out of date: run `go run ./lab/journal`"), err)
+		}
 	}
 	return err
 }

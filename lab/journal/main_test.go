@@ -37,3 +37,24 @@ func TestAFixedBugMovesWithItsLinks(t *testing.T) {
 		t.Errorf("a stale index passed the check (%v)", err)
 	}
 }
+
+func TestFirstPageListsOnlyTheDecisionsThatStand(t *testing.T) {
+	t.Chdir(t.TempDir())
+	err := os.CopyFS("journal/decisions", fstest.MapFS{
+		"new.md": {Data: []byte("# New\n\nTopic: the log.")},
+		"old.md": {Data: []byte("# Old\n\nTopic: the log (replaced).")},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	texts, err := pages()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for file, text := range texts {
+		hasNew, hasOld := strings.Contains(text, "[New]"), strings.Contains(text, "[Old]")
+		if hasNew != (file == firstPage) || hasOld == hasNew {
+			t.Errorf("%s lists the new decision: %v, and the old: %v; want the first page to have only the new, and the index only the old", file, hasNew, hasOld)
+		}
+	}
+}

@@ -15,7 +15,7 @@
   With a first version, which still waited for each larger repository, it passed once and failed once.
   Later, [all servers came to share a sweep](../../decisions/many-repositories.md), at 1,000 repositories a second. On three overloaded cores the drill's longest fell from 38 s to 20 and 17, and still failed.
   A trace then showed that the queue was no longer the cause. A deletion that has no date gets one from the sweep, which with a window as short as the drill's waited all of it out, and then for marks: 16 s.
-  It now leaves a wait of over 3 s to the next sweep. The drill then passed, with a longest sweep of 9 s, under a reduced load. With the full load, on a busy machine, it [failed again](../../README.md#reviews), at 18 s.
+  It now leaves a wait of over 3 s to the next sweep. The drill then passed, with a longest sweep of 9 s, under a reduced load. With the full load, on a busy machine, it [failed again](../../INDEX.md#reviews), at 18 s.
   Another trace, with seed 63011, showed visits that waited 12 s for a slot. Someone's `kedge repo gc` of the same repository was asleep until a window ended, and kept its slot meanwhile.
   Now a collection gives up its slot while it waits for ticks or marks, and a visit leaves a repository to a `gc` that is running. On four cores the longest sweep fell from 13.7 and 14.6 s
   to 10.1 and 11.7 with that seed, and took 10.6 to 11.3 with three others. Of that, up to 4 s are the wait for marks, and 5 s the wait before a large file is deleted.
