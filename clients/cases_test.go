@@ -211,6 +211,9 @@ func perform(ctx context.Context, k *client.Client, operation, repo string, args
 	case "land":
 		done, err := k.Land(ctx, repo, client.Landing{Source: "topic", Target: "main"})
 		return one(done.ID, err)
+	case "revert":
+		done, err := k.Revert(ctx, repo, client.Revert{Commit: "abc", Target: "main"})
+		return one(done.ID, err)
 	case "report":
 		_, err := k.Report(ctx, repo, client.Check{Commit: "abc", Name: "ci", State: "success"})
 		return one("done", err)

@@ -42,6 +42,7 @@ var steps = []step{
 	{command: "check list", arguments: "OWNER/web topic"},
 	{command: "landing list", arguments: "OWNER/web"},
 	{command: "landing cancel", arguments: "OWNER/web topic"},
+	{command: "revert", arguments: "OWNER/web TIP topic --base TIP"},
 	{command: "hook list", arguments: "OWNER/web"},
 	{command: "hook delete", arguments: "OWNER/web HOOK"},
 	{command: "repo restore", arguments: "OWNER/web topic --at NOW"},

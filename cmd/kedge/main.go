@@ -29,6 +29,7 @@ type commands struct {
 	Log     logCommand     `cmd:"" help:"Show who changed which ref, and when."`
 	Check   checkCommand   `cmd:"" help:"Record and show the checks of commits."`
 	Landing landingCommand `cmd:"" help:"Land branches once their checks pass."`
+	Revert  revertCommand  `cmd:"" help:"Undo a commit or a landing on a branch."`
 	Import  importCommand  `cmd:"" help:"Bring in a repository of any size."`
 	Mirror  mirrorCommand  `cmd:"" help:"Keep a repository equal to one on another host, or the other way round."`
 	Export  exportCommand  `cmd:"" help:"Write a repository out as a plain bare one."`

@@ -145,6 +145,9 @@ var doorRows = map[string]doorRow{
 		effect: pushes, target: apiRepo + "/merges", topic: true,
 		body: text(`{"source": "topic", "target": "main", "strategy": "squash", "idempotency_key": "k"}`),
 	},
+	"POST /api/v1/repos/{owner}/{name}/reverts": {
+		effect: pushes, target: apiRepo + "/reverts", body: text(`{"commit": "{tip}", "target": "main", "idempotency_key": "k"}`),
+	},
 	"GET /api/v1/repos/{owner}/{name}/forks":              {effect: reads, target: apiRepo + "/forks"},
 	"POST /api/v1/repos/{owner}/{name}/forks":             {effect: forks, target: apiRepo + "/forks", body: text(`{"name": "{other}"}`)},
 	"GET /api/v1/repos/{owner}/{name}/merges":             {effect: reads, target: apiRepo + "/merges"},

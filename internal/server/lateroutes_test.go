@@ -21,6 +21,8 @@ import (
 // Every route that changes anything has a story here, or a reason to need none. A request names a position, and
 // arrives after a newer change, for the first time or the second. Whatever else has happened, it must change nothing.
 
+const revertTip = `{"commit": "{tip}", "target": "main"}`
+
 type lateStory struct {
 	// In target, {since} is the position of from, which defaults to the repository.
 	from, target, body string
@@ -137,6 +139,12 @@ func lateStories() map[string]map[string]lateStory {
 				s.configure(s.other, wal.Settings{Protections: []wal.Protection{{Pattern: "refs/heads/main", LandingsOnly: true}}})
 				newCommit(s)
 				s.configure(s.other, wal.Settings{})
+			}},
+		},
+		"POST" + repoRoute + "/reverts": {
+			"target rewritten": {"", apiRepo + "/reverts" + since, revertTip, nil, thereAndBack},
+			"brought back": {"", apiRepo + "/reverts" + since, revertTip, nil, func(s *scene) {
+				s.post("/reverts", `{"commit": "`+idIn(s.post("/reverts", revertTip))+`", "target": "main"}`)
 			}},
 		},
 		"POST" + repoRoute + "/merges": {

@@ -263,6 +263,10 @@ var onChanges = []*attack{
 	{name: "costly-landings", on: diverged, needs: auth.Write, clients: 128, lines: lines("POST " + api + "/merges"), body: func(t turn) []byte {
 		return marshal(object{"source": "source", "target": landedOn, "strategy": "rebase", "dry_run": t.n%2 == 0})
 	}},
+	// Each reads the whole branch, to find that main's commit is in it.
+	{name: "costly-reverts", on: diverged, needs: auth.Write, clients: 128, lines: lines("POST " + api + "/reverts"), body: func(t turn) []byte {
+		return marshal(object{"commit": t.tip.String(), "base": t.tip.String(), "target": landedOn, "dry_run": t.n%2 == 0})
+	}},
 	// Each report adds to the checks of one commit.
 	{name: "reported-checks", needs: auth.Admin, clients: 128, most: 5000, lines: lines("POST " + api + "/checks"), body: func(t turn) []byte {
 		return marshal(object{"commit": t.tip.String(), "name": fmt.Sprint(t.n), "state": "failure", "url": "http://localhost:9/" + strings.Repeat("x", 2000)})

@@ -3,7 +3,7 @@
 import json
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from typing import Iterator
+from typing import Iterator, cast
 
 import httpx
 import kedge
@@ -20,6 +20,8 @@ def perform(client: kedge.Client, operation: str, repo: str, *args: str) -> Iter
             yield client.create_commit(repo, commit)["id"]
         case "land":
             yield client.land(repo, {"source": "topic", "target": "main"})["id"]
+        case "revert":
+            yield cast(kedge.types.Committed, client.revert(repo, {"commit": "abc", "target": "main"}))["id"]
         case "report":
             client.report_check(repo, {"commit": "abc", "name": "ci", "state": "success"})
             yield "done"

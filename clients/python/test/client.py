@@ -163,6 +163,11 @@ class ClientTest(unittest.TestCase):
         error = self.fails("conflict", lambda: admin.land(self.repo, {"source": "side", "target": "main"}))
         self.assertEqual(error.details["paths"], ["README"])
 
+    def test_a_commit_is_reverted(self) -> None:
+        bad = admin.create_commit(self.repo, edit("bad", "x"))
+        admin.revert(self.repo, {"commit": bad["id"], "target": "main"})
+        self.fails("not_found", lambda: admin.get_file(self.repo, "bad").read())
+
     def test_names_arrive_as_they_are_or_not_at_all(self) -> None:
         odd = "a b/%41+é?#&{x}%.txt"
         admin.create_commit(self.repo, edit(odd, "odd", "a+b%41&c"))

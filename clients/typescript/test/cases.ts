@@ -13,6 +13,8 @@ async function* perform(client: Client, [operation, repo, ...args]: string[]): A
       return yield (await client.createCommit(repo, { branch: "main", message: "work", idempotency_key: args[0] })).id;
     case "land":
       return yield (await client.land(repo, { source: "topic", target: "main" })).id;
+    case "revert":
+      return yield ((await client.revert(repo, { commit: "abc", target: "main" })) as { id: string }).id;
     case "report":
       await client.reportCheck(repo, { commit: "abc", name: "ci", state: "success" });
       return yield "done";

@@ -143,6 +143,12 @@ test("a conflict has its paths", async () => {
   assert.deepEqual(error.details.paths, ["README"]);
 });
 
+test("a commit is reverted", async () => {
+  const bad = await admin.createCommit(repo, edit("bad", "x"));
+  await admin.revert(repo, { commit: bad.id, target: "main" });
+  await fails("not_found", admin.getFile(repo, "bad"));
+});
+
 test("names arrive as they are, or not at all", async () => {
   const odd = "a b/%41+é?#&{x}%.txt";
   await admin.createCommit(repo, edit(odd, "odd", "a+b%41&c"));

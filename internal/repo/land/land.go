@@ -105,6 +105,8 @@ type Change struct {
 // the repository, and its caller has confirmed the replica.
 type Request struct {
 	Change
+	// Undo, unless nil, takes the place of a source and a strategy. See revert.go.
+	Undo *Undo
 	// PushedTo is the name under [RefPrefix] by which Git asked for the landing, if it did.
 	PushedTo string
 	// Pack is a Git pack with what the repository lacks of the source.
@@ -275,7 +277,10 @@ func (l *Lander) Close() {
 // If the error wraps [replica.ErrUnknown], it may have landed, or may yet. After any other
 // error it has not and never will. A [*Refusal] or a [*push.Refusal] is the client's fault.
 func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, err error) {
-	if err := cmp.Or(push.CheckOptions(r.Options), l.complete(&r)); err != nil {
+	if err = l.complete(&r); err == nil && r.Undo != nil {
+		err = l.makeRevert(ctx, t, &r)
+	}
+	if err := cmp.Or(err, push.CheckOptions(r.Options)); err != nil {
 		return result, err
 	}
 	offer, err := l.receive(ctx, t, r)

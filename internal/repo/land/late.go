@@ -131,7 +131,7 @@ func (o *order) isOvertakenBy(ctx context.Context, objects *pack.Set, u wal.Upda
 	case u.Rewrites():
 		return true, nil
 	case o.Strategy != Edit:
-		return slices.ContainsFunc(landed, func(l wal.Landed) bool { return l.Source == o.Landing.Source }), nil
+		return slices.ContainsFunc(landed, o.repeats), nil
 	}
 	values := []git.ID{u.Old, u.New}
 	for _, l := range landed[:max(0, len(landed)-1)] {

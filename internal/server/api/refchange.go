@@ -104,7 +104,9 @@ func checkUndated(x *exchange, r *browse.Repository, updates []wal.Update, optio
 type change struct {
 	// isCommit says that it may be the first of a repository whose LFS objects came before it.
 	isCommit bool
-	refs     []string
+	// mayBeSentAnew says that a client which still waits means it even if it has been overtaken, as with a commit.
+	mayBeSentAnew bool
+	refs          []string
 	// key is the idempotency key in the body, and request is the rest of the body.
 	key     string
 	request any
@@ -236,6 +238,6 @@ func (c change) explain(err error) error {
 func (c change) refusal(v wal.Verdict) *Error {
 	e := refusal(v)
 	e.Ref = c.refs[v.Update]
-	e.Overtaken = c.isCommit && v.Code == wal.Outdated
+	e.Overtaken = (c.isCommit || c.mayBeSentAnew) && v.Code == wal.Outdated
 	return e
 }

@@ -74,6 +74,7 @@ var routes = []route{
 	{"POST", repoPath + "/refs", write, updateRefs, "since " + keyHeader},
 	{"POST", repoPath + "/commits", write, createCommit, "since " + keyHeader},
 	{"POST", repoPath + "/merges", write, createMerge, "since " + keyHeader},
+	{"POST", repoPath + "/reverts", write, createRevert, "since " + keyHeader},
 	{"PUT", repoPath + "/bundle", admin, restoreBundle, "default_branch admit since ticket"},
 	{"POST", repoPath + "/bundle/consent", admin, consentToRestore, "ticket since"},
 	{"GET", repoPath + "/forks", read, listForks, "after limit partial"},

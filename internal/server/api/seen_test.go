@@ -61,7 +61,7 @@ func TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen(t *testing.T) {
 	}
 	exempt := map[string][]string{
 		"makes an empty repository, and replaces none": {"POST repos", "PUT ~"},
-		"changes refs, which stay in the history":      {"POST ~/refs", "POST ~/commits", "POST ~/merges", "DELETE ~/merges/{ref...}", "POST ~/checks"},
+		"changes refs, which stay in the history":      {"POST ~/refs", "POST ~/commits", "POST ~/merges", "POST ~/reverts", "DELETE ~/merges/{ref...}", "POST ~/checks"},
 		"takes only what the window has given up":      {"POST ~/gc", "POST sweep"},
 		"names the objects that it destroys":           {"POST ~/purge"},
 		"names a position by its nature":               {"POST ~/bundle/consent", "DELETE ~/dropped"},

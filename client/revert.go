@@ -1,0 +1,26 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+)
+
+// A Revert asks for a commit on Target that undoes another.
+type Revert struct {
+	// Commit and Base are full ids. All between them is undone. Base defaults to the commit's first parent.
+	Commit string `json:"commit"`
+	Base   string `json:"base,omitempty"`
+	// Landing says that Commit is the result or the source of a landing, all of which is to be undone.
+	Landing bool   `json:"landing,omitempty"`
+	Target  string `json:"target"`
+	Message string `json:"message,omitempty"`
+	// Key is as for a [Commit].
+	Key string `json:"idempotency_key,omitempty"`
+}
+
+// Revert lands the reverse of a change, and tries again as Commit does. A conflict is an [*Error] that has the paths.
+func (c *Client) Revert(ctx context.Context, repo string, revert Revert) (Committed, error) {
+	revert.Key = cmp.Or(revert.Key, rand.Text())
+	return untilCurrent(&revert.Key, new(""), func() (Committed, error) { return c.change(ctx, repo, "reverts", revert) })
+}

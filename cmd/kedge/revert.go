@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/admin"
+)
+
+type revertCommand struct {
+	Repo    repoName `arg:"" help:"OWNER/NAME."`
+	Commit  string   `arg:"" help:"The full id of the commit to undo."`
+	Target  string   `arg:"" help:"The branch that has it."`
+	Landing bool     `xor:"extent" help:"Undo the whole landing that has this commit as its result or its source."`
+	Base    string   `xor:"extent" placeholder:"ID" help:"Undo all that came after this commit. The default is the first parent."`
+	Message string   `help:"The message of the new commit."`
+	remoteFlags
+}
+
+func (*revertCommand) Help() string {
+	return `It lands one new commit, as git revert would make it. Example:
+
+    kedge revert acme/web "$(git rev-parse main)" main`
+}
+
+func (c *revertCommand) Run(ctx context.Context) error {
+	return c.with(ctx, func(r *admin.Remote) error {
+		revert := client.Revert{Commit: c.Commit, Base: c.Base, Landing: c.Landing, Target: c.Target, Message: c.Message}
+		done, err := publicClient(r).Revert(ctx, string(c.Repo), revert)
+		switch {
+		case err != nil:
+			return withPaths(err)
+		case done.Unchanged:
+			return c.print(done, "Nothing was changed: %s no longer has those changes.", printable(c.Target))
+		}
+		return c.print(done, "Reverted on %s as %s.", printable(c.Target), done.ID)
+	})
+}
+
+// withPaths adds those of a conflict to its error.
+func withPaths(err error) error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && len(refusal.Paths) > 0 {
+		return fmt.Errorf("%w: %s", err, printable(strings.Join(refusal.Paths, ", ")))
+	}
+	return err
+}
