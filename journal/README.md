@@ -224,6 +224,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### The code
 
 1. [A tree that shows the design, in the field's words](decisions/layout-and-words.md)
+1. [The manual has the common case, and the reference has the rest](decisions/short-manual.md)
 
 #### Checking
 

@@ -51,6 +51,12 @@ func (m strictMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) erro
 	if err := m.Mapper.Decode(ctx, target); err != nil {
 		return err
 	}
+	if ctx.Value.Tag.Has("pasted") {
+		target.SetString(trimPasted(target.String()))
+		if target.String() == "" {
+			return errEmpty
+		}
+	}
 	notPositive := (target.CanInt() && target.Int() <= 0) || (target.CanUint() && target.Uint() == 0)
 	switch list, _ := target.Interface().([]string); {
 	case slices.Contains(list, ""):
@@ -59,6 +65,11 @@ func (m strictMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) erro
 		return errors.New("it must be above 0; give such a value, or leave it out")
 	}
 	return nil
+}
+
+// trimPasted removes what an editor leaves around a token in a file. The shell's $(cat FILE) removes only newlines.
+func trimPasted(token string) string {
+	return strings.Trim(token, " \t\r\n\ufeff")
 }
 
 // skipEmptyVariables hides the empty variables that cannot widen a command: one that the command line overrides,

@@ -109,3 +109,21 @@ func TestCommaIsPartOfAName(t *testing.T) {
 		}
 	}
 }
+
+func TestTokenFromAFileLosesItsLineEnding(t *testing.T) {
+	t.Parallel()
+	for _, pasted := range []string{"a.b.c\r", " a.b.c\n ", "\ufeffa.b.c"} {
+		var got commands
+		parser, err := kong.New(&got, parserOptions(t.Context())...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = parser.Parse([]string{"mirror", "a/b", "http://127.0.0.1:7401", "--token", pasted, "--other-token", pasted})
+		if err != nil || got.Mirror.Token != "a.b.c" || got.Mirror.OtherToken != "a.b.c" {
+			t.Errorf("%q was read as %q and %q (%v); want a.b.c", pasted, got.Mirror.Token, got.Mirror.OtherToken, err)
+		}
+	}
+	if _, err := newParser(t).Parse([]string{"repo", "list", "--token", "\r"}); !errors.Is(err, errEmpty) {
+		t.Errorf("a token of only a line ending: %v; want a refusal of the empty value", err)
+	}
+}

@@ -26,7 +26,7 @@ type bucketCheckCommand struct {
 }
 
 func (*bucketCheckCommand) Help() string {
-	return `It writes only under cluster/probe/, and removes what it wrote, so the bucket may be in use. Run it where the servers will run, with their credentials. Example:
+	return `It writes only under cluster/probe/, and removes what it wrote, so the bucket may be in use. Run it where the servers will run, with their credentials. For a store outside AWS, the machine's role is tried only if AWS_PROFILE or AWS_EC2_METADATA_SERVICE_ENDPOINT is set. Example:
 
     kedge bucket check s3://acme-git`
 }

@@ -48,7 +48,7 @@ With --replace the servers stay up, protections apply, and it lists the refs tha
 
     kedge import --replace acme/web backup.git
 
---replace can change 3 million refs on servers with --memory 2GiB, and fewer with less. It sends one pack of up to --max-push-bytes. For more, first import with --force.
+--replace can change 3 million refs on servers with --memory 2GiB, and fewer with less. A server with too little answers 503 for the repository until a larger one has written a checkpoint. A server that is stopping waits for the restore to end. It sends one pack of up to --max-push-bytes. For more, first import with --force.
 
 Importing an export bans what had been purged from it, which needs an administrator's token. If the source's LFS objects are in an alternate, set its lfs.storage to that folder.`
 }

@@ -30,7 +30,7 @@ type mirrorCommand struct {
 	// measured. It is off because a wrong URL would then destroy work. Turn it on once you have looked at the refs
 	// that a pass refused. See journal/decisions/mirror.md.
 	Force      bool   `env:"-" help:"Make the first pass even if it is held back: overwrite work that the source lacks, and delete whatever it no longer lists."`
-	OtherToken string `xor:"other" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings, bans and lifetimes."`
+	OtherToken string `xor:"other" pasted:"" help:"A token of the other Kedge. Its repositories keep their names, and bring their settings, bans and lifetimes."`
 	// Adopt makes the record that --push needs. It is off because a rollback on the other host looks like lag, and would be undone.
 	// Give it once, after you have looked at the refs that a pass named. See journal/decisions/mirror-destroys-nothing.md.
 	Adopt         bool `env:"-" help:"With --push and a new work folder: replace the other host's values if Kedge's retained log shows that they came from here."`

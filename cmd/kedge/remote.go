@@ -33,7 +33,7 @@ import (
 // remoteFlags are shared by the administrative commands.
 type remoteFlags struct {
 	Server  string `group:"Where" placeholder:"URL" help:"Any server of the cluster."`
-	Token   string `group:"Where" help:"A token for that server."`
+	Token   string `group:"Where" pasted:"" help:"A token for that server."`
 	Bucket  string `group:"Where" placeholder:"URL" help:"Work on the bucket itself, with no server and no token."`
 	Cluster string `group:"Where" placeholder:"FILE" help:"The cluster.json of a kedge dev. Default: .kedge/cluster.json."`
 	WorkDir string `group:"Where" type:"path" placeholder:"DIR" help:"For temporary files, which can be as large as the repository. Default: in your cache folder."`

@@ -150,12 +150,13 @@ func (*revokeCommand) Help() string {
 func (c *revokeCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
 		request := api.Revocation{ID: c.Which, Exact: c.Exact}
-		switch id, isToken := auth.IDOf(c.Which); {
+		text := trimPasted(c.Which) // An id is taken exactly, since a platform may have put spaces in it.
+		switch id, isToken := auth.IDOf(text); {
 		case isToken && c.Server == "":
 			request = api.Revocation{ID: id, Exact: true} // There is no secret here to check the token with.
 		case isToken:
-			request = api.Revocation{Token: c.Which}
-		case strings.HasPrefix(c.Which, "eyJ") && !c.Exact: // Every token starts so.
+			request = api.Revocation{Token: text}
+		case strings.HasPrefix(text, "eyJ") && !c.Exact: // Every token starts so.
 			return errors.New("that looks like part of a token; give all of it")
 		}
 		done, err := client.Call[api.Revoked](ctx, &r.Client, http.MethodPost, "tokens/revoke", nil, request)

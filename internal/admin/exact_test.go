@@ -33,7 +33,7 @@ func TestTokenWhoseIDLooksBadlyCopiedCanBeRevoked(t *testing.T) {
 			return text
 		}
 		whole, byID := issue("token:7"), issue("<7@ci>")
-		w.revoke(whole)
+		w.revoke(whole + " \r") // as a file may have it
 		w.fails("--exact", "token", "revoke", "<7@ci>")
 		w.revoke("<7@ci>", "--exact")
 		c.Servers[0].Kill() // A server that was not told looks when it starts.

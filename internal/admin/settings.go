@@ -27,8 +27,12 @@ func ParseSettings(arguments []string) (map[string]any, error) {
 				return nil, fmt.Errorf("%s must be a size such as 500MiB", name)
 			}
 			changes[name] = size
-		case json.Valid([]byte(text)) && !strings.HasSuffix(name, "_branch"):
+		case strings.HasSuffix(name, "_branch"):
+			changes[name] = text
+		case json.Valid([]byte(text)):
 			changes[name] = json.RawMessage(text)
+		case strings.ContainsAny(text, "[{"):
+			return nil, fmt.Errorf("%s is not valid JSON: %w", name, json.Unmarshal([]byte(text), new(any)))
 		default:
 			changes[name] = text
 		}

@@ -19,7 +19,10 @@ func Locate(path string) (server, token, bucket string, err error) {
 		return "", "", "", err
 	}
 	var m manifest
-	if json.Unmarshal(data, &m) != nil || len(m.Servers) == 0 {
+	if err := json.Unmarshal(data, &m); err != nil {
+		return "", "", "", fmt.Errorf("%s: %w", path, err)
+	}
+	if len(m.Servers) == 0 {
 		return "", "", "", fmt.Errorf("%s names no server", path)
 	}
 	return m.Servers[0].URL, m.Token, m.Bucket, nil
