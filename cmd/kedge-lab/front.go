@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"os"
 	"time"
 
 	"kedge.dev/kedge/lab/front"
@@ -16,7 +17,7 @@ type frontCommand struct {
 }
 
 func (c *frontCommand) Run(ctx context.Context) error {
-	server := &http.Server{Addr: c.Listen, Handler: front.New(c.Stores...), ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Addr: c.Listen, Handler: front.New(os.Stdout, c.Stores...), ReadHeaderTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
 		return err

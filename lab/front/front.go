@@ -1,107 +1,103 @@
 // Package front gives the stand-in store a link on each machine, as S3 has no limit on the bytes of all
 // its clients together. Every request still goes to the store, which delays, counts and refuses it as usual.
-// But when servers of one machine read the same range of an immutable file, its bytes cross the network once.
+// But when servers of one machine read the same bytes of an immutable file, those cross the network once.
 package front
 
 import (
-	"bytes"
+	"cmp"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/dev/standin"
 )
 
 const (
-	keepTime = time.Minute
-	// Beyond maxKeptBytes, as under a full clone, a range is shared only while it is on its way.
-	maxKeptBytes = 512 << 20
 	// connectionBytesPerSecond is the stand-in's, under S3's limits.
 	connectionBytesPerSecond = 90e6
 	maxIdleConnections       = 512
 )
 
 // New returns a front for a store, or for several that are to make one bucket. Every front must name those in the same order.
-func New(stores ...*url.URL) http.Handler {
+// It writes its counts of requests to log.
+func New(log io.Writer, stores ...*url.URL) http.Handler {
+	store := standin.Shards(stores, &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true})
 	proxy := httputil.NewSingleHostReverseProxy(stores[0])
-	proxy.Transport = &transport{store: standin.Shards(stores, &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true})}
+	proxy.Transport = &tally{RoundTripper: &transport{store: store}, log: log}
 	return proxy
 }
 
 type transport struct {
-	store     http.RoundTripper
-	ranges    sync.Map // of *span, by path and range
-	keptBytes atomic.Int64
+	store http.RoundTripper
+	spans spans
 }
 
-// A span is the first answer for a range. Its fields are set when done is closed, unless that read failed.
-type span struct {
-	done   chan struct{}
-	header http.Header
-	body   []byte
-}
-
+// RoundTrip asks the store for the part of a range that nobody has asked for, or else for one byte.
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method != http.MethodGet || r.Header.Get("Range") == "" || !strings.Contains(r.URL.Path, "/data/") {
+	var start, last int64
+	_, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &start, &last)
+	if err != nil || last < start || r.Method != http.MethodGet || !strings.Contains(r.URL.Path, "/data/") {
 		return t.store.RoundTrip(r)
 	}
-	key := r.URL.Path + r.Header.Get("Range")
-	value, known := t.ranges.LoadOrStore(key, &span{done: make(chan struct{})})
-	s := value.(*span)
-	if !known {
-		return t.readFirst(r, key, s)
+	end := last + 1
+	parts, own := t.spans.cover(r.URL.Path, start, end)
+	asked := cmp.Or(own, &span{end: 1})
+	answer, size, err := t.read(r, asked)
+	if own != nil {
+		t.spans.finish(own)
 	}
-	oneByte := r.Clone(r.Context())
-	oneByte.Header.Set("Range", "bytes=0-0")
-	answer, err := t.store.RoundTrip(oneByte)
-	if err != nil || answer.StatusCode != http.StatusPartialContent {
-		return answer, err
-	}
-	_, _ = io.Copy(io.Discard, answer.Body) // That keeps the connection.
-	answer.Body.Close()
-	<-s.done
-	if s.body == nil {
+	switch {
+	case err != nil:
+		return nil, err
+	case asked.body != nil:
+	case answer.StatusCode == http.StatusServiceUnavailable || (asked.start == start && asked.end == end):
+		return answer, nil
+	default:
+		answer.Body.Close()
 		return t.store.RoundTrip(r)
 	}
-	time.Sleep(time.Duration(len(s.body)) * time.Second / connectionBytesPerSecond)
-	return s.as(*answer), nil
+
+	var body net.Buffers
+	at, keptBytes := start, int64(0)
+	for _, s := range parts {
+		if <-s.done; s.body == nil {
+			return t.store.RoundTrip(r)
+		}
+		if stop := min(end, s.end); at < stop {
+			body = append(body, s.body[at-s.start:stop-s.start])
+			if s != own {
+				keptBytes += stop - at
+			}
+			at = stop
+		}
+	}
+	time.Sleep(time.Duration(keptBytes) * time.Second / connectionBytesPerSecond)
+	answer.Header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", start, last, size))
+	answer.Header.Set("Content-Length", fmt.Sprint(end-start))
+	answer.Body, answer.ContentLength = io.NopCloser(&body), end-start
+	return answer, nil
 }
 
-func (t *transport) readFirst(r *http.Request, key string, s *span) (*http.Response, error) {
-	defer close(s.done)
-	answer, err := t.store.RoundTrip(r)
-	if err != nil || answer.StatusCode != http.StatusPartialContent {
-		t.ranges.Delete(key)
-		return answer, err
+// read gives a span its body, and returns the file's size. If the store answers with anything else, that is left unread.
+func (t *transport) read(r *http.Request, s *span) (answer *http.Response, size int64, err error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", s.start, s.end-1))
+	if answer, err = t.store.RoundTrip(r); err != nil {
+		return nil, 0, err
+	}
+	if _, err := fmt.Sscanf(answer.Header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/%%d", s.start, s.end-1), &size); err != nil {
+		return answer, 0, nil //nolint:nilerr // It is a refusal, or the file is shorter.
 	}
 	defer answer.Body.Close()
-	body := make([]byte, answer.ContentLength)
+	body := make([]byte, s.end-s.start)
 	if _, err := io.ReadFull(answer.Body, body); err != nil {
-		t.ranges.Delete(key)
-		return nil, err
+		return nil, 0, err
 	}
-	s.header = answer.Header
 	s.body = body
-	forget := func() {
-		t.ranges.Delete(key)
-		t.keptBytes.Add(-answer.ContentLength)
-	}
-	if t.keptBytes.Add(answer.ContentLength) > maxKeptBytes {
-		forget()
-	} else {
-		time.AfterFunc(keepTime, forget)
-	}
-	return s.as(*answer), nil
-}
-
-func (s *span) as(answer http.Response) *http.Response {
-	answer.Header = s.header.Clone()
-	answer.ContentLength = int64(len(s.body))
-	answer.Body = io.NopCloser(bytes.NewReader(s.body))
-	return &answer
+	return answer, size, nil
 }

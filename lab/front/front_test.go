@@ -1,11 +1,16 @@
 package front
 
 import (
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -22,7 +27,7 @@ func TestStoreJudgesEveryReadAndSendsItsBytesOnce(t *testing.T) {
 		}
 	}))
 	defer store.Close()
-	front := New(&url.URL{Scheme: "http", Host: store.Listener.Addr().String()})
+	front := New(io.Discard, &url.URL{Scheme: "http", Host: store.Listener.Addr().String()})
 	read := func() *httptest.ResponseRecorder {
 		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/b/data/file", nil)
 		r.Header.Set("Range", "bytes=2-4")
@@ -41,4 +46,46 @@ func TestStoreJudgesEveryReadAndSendsItsBytesOnce(t *testing.T) {
 	if got := []string{<-asked, <-asked, <-asked}; !slices.Equal(got, []string{"bytes=2-4", "bytes=0-0", "bytes=0-0"}) {
 		t.Errorf("the store was asked for %v", got)
 	}
+}
+
+func TestRangesThatOverlapAreAnsweredRightly(t *testing.T) {
+	const size, readers, reads = 10_000, 8, 50
+	file := make([]byte, size)
+	for i := range file {
+		file[i] = byte(rand.N(256))
+	}
+	var requests, sentBytes atomic.Int64
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var start, last int64
+		fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &start, &last)
+		requests.Add(1)
+		sentBytes.Add(last + 1 - start)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(string(file)))
+	}))
+	defer store.Close()
+	front := New(io.Discard, &url.URL{Scheme: "http", Host: store.Listener.Addr().String()})
+	read := func(start, end int) {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/b/data/file", nil)
+		r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", start, end-1))
+		front.ServeHTTP(w, r)
+		end = min(end, size)
+		if w.Body.String() != string(file[start:end]) || w.Header().Get("Content-Range") != fmt.Sprintf("bytes %d-%d/%d", start, end-1, size) {
+			t.Errorf("the range from %d to %d got %d bytes, with %v", start, end, w.Body.Len(), w.Header())
+		}
+	}
+	var group sync.WaitGroup
+	for range readers {
+		group.Go(func() {
+			for range reads {
+				start := rand.N(size - 1000)
+				read(start, start+1+rand.N(1000))
+			}
+		})
+	}
+	group.Wait()
+	if requests.Load() != readers*reads || sentBytes.Load() > 3*size {
+		t.Errorf("%d reads of %d bytes became %d, and %d bytes", readers*reads, size, requests.Load(), sentBytes.Load())
+	}
+	read(0, size)
+	read(size-10, size+10)
 }

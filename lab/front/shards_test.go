@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -33,7 +34,7 @@ func TestSeveralStoresMakeOneBucket(t *testing.T) {
 		must(t, err)
 		stores, controls = append(stores, &url.URL{Scheme: u.Scheme, Host: u.Host}), append(controls, c)
 	}
-	front := httptest.NewServer(New(stores...))
+	front := httptest.NewServer(New(io.Discard, stores...))
 	defer front.Close()
 	b, ctx := buckettest.Open(t, front.URL+"/b", "test"), t.Context()
 	_, err := bucket.ReadRules(ctx, b) // A server asks as it starts.
