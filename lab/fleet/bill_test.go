@@ -9,9 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A bill counts the requests of a span of time.
@@ -22,9 +24,11 @@ type bill struct {
 	requests  map[buckettest.Call]int
 	readBytes map[string]int
 	// quotas has each prefix's limit on reads.
-	quotas                 map[string]*rate.Limiter
-	prefixReads, slowDowns int
-	perSecond              map[prefixSecond]int
+	quotas  map[string]*rate.Limiter
+	setting setting
+	// slowDowns is by the kind of key.
+	slowDowns map[string]int
+	perSecond map[prefixSecond]int
 	// peers is by the purpose of the connection.
 	peers map[string]*peerUse
 	// committer made the last swap.
@@ -90,20 +94,23 @@ func kindOf(key string) string {
 func (b *bill) admit(key string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	prefix := prefixOf(key)
+	prefix, limit := prefixOf(key), float64(b.setting.prefixReads)/b.setting.weight()
+	if stores := b.setting.stores; strings.HasPrefix(key, wal.DataPrefix) {
+		prefix, limit = fmt.Sprint(prefix, xxhash.Sum64String(key)%uint64(stores)), limit/float64(stores)
+	}
 	if b.quotas[prefix] == nil {
-		b.quotas[prefix] = rate.NewLimiter(rate.Limit(b.prefixReads), b.prefixReads)
+		b.quotas[prefix] = rate.NewLimiter(rate.Limit(limit), int(limit))
 	}
 	admitted := b.quotas[prefix].Allow()
-	if !admitted {
-		b.slowDowns++
+	if !admitted && b.openLocked() {
+		b.slowDowns[kindOf(key)]++
 	}
 	return admitted
 }
 
-func newBill(prefixReads int) *bill {
+func newBill(s setting) *bill {
 	return &bill{
-		prefixReads: prefixReads, requests: map[buckettest.Call]int{}, readBytes: map[string]int{}, quotas: map[string]*rate.Limiter{},
+		setting: s, slowDowns: map[string]int{}, requests: map[buckettest.Call]int{}, readBytes: map[string]int{}, quotas: map[string]*rate.Limiter{},
 		perSecond: map[prefixSecond]int{}, peers: map[string]*peerUse{},
 	}
 }
@@ -119,7 +126,7 @@ func (b *bill) read(key string, bytes int) {
 func (b *bill) String() (text string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	seconds, dollars := b.to.Sub(b.from).Seconds(), 0.0
+	seconds, dollars := b.to.Sub(b.from).Seconds()/b.setting.weight(), 0.0
 	for _, call := range slices.SortedFunc(maps.Keys(b.requests), func(x, y buckettest.Call) int { return b.requests[y] - b.requests[x] }) {
 		perSecond := float64(b.requests[call]) / seconds
 		text += fmt.Sprintf("%8.1f a second: %s %s\n", perSecond, call.Op, call.Key)
@@ -132,6 +139,9 @@ func (b *bill) String() (text string) {
 	for _, kind := range slices.Sorted(maps.Keys(b.readBytes)) {
 		text += fmt.Sprintf("%8.1f MB read a second: %s\n", float64(b.readBytes[kind])/1e6/seconds, kind)
 	}
+	for _, kind := range slices.Sorted(maps.Keys(b.slowDowns)) {
+		text += fmt.Sprintf("%8.1f SlowDowns a second: %s\n", float64(b.slowDowns[kind])/seconds, kind)
+	}
 	for _, name := range slices.Sorted(maps.Keys(b.peers)) {
 		text += fmt.Sprintf("%8.1f a second: writes for %s, with so many MB: %.0f\n", float64(b.peers[name].calls)/seconds, name, b.peers[name].megabytes)
 	}
@@ -142,6 +152,6 @@ func (b *bill) String() (text string) {
 		}
 	}
 	reads, writes := peaks[true], peaks[false]
-	return text + fmt.Sprintf("$%.2f an hour; %d SlowDowns; at most %d reads in a second (%s at %v) and %d writes (%s at %v)",
-		dollars, b.slowDowns, b.perSecond[reads], reads.prefix, reads.second, b.perSecond[writes], writes.prefix, writes.second)
+	return text + fmt.Sprintf("$%.2f an hour; at most %.0f reads in a second (%s at %v) and %.0f writes (%s at %v)",
+		dollars, float64(b.perSecond[reads])*b.setting.weight(), reads.prefix, reads.second, float64(b.perSecond[writes])*b.setting.weight(), writes.prefix, writes.second)
 }

@@ -24,7 +24,6 @@ import (
 	"kedge.dev/kedge/internal/server"
 	"kedge.dev/kedge/lab/bench"
 	"kedge.dev/kedge/lab/client"
-	"kedge.dev/kedge/lab/gen"
 	"kedge.dev/kedge/lab/report"
 	"kedge.dev/kedge/lab/target"
 )
@@ -43,6 +42,10 @@ type setting struct {
 	stalls                         bool
 	directReads                    int
 	metrics                        string
+	sample, stores                 int
+	from, histories                string
+	seed                           uint64
+	unusualReads                   bool
 }
 
 var asked setting
@@ -70,6 +73,12 @@ func init() {
 	flag.IntVar(&asked.refs, "refs", 20_000, "how many old ones there are")
 	flag.IntVar(&asked.branches, "branches", 1500, "how many are live")
 	flag.Int64Var(&asked.bulkMiB, "bulk-mib", 0, "how much of the history is large blobs")
+	flag.IntVar(&asked.sample, "sample", 0, "with -peerless, run only so many of the servers, and one for the rest")
+	flag.IntVar(&asked.stores, "stores", 1, "how many share the keys of data, and their limit, as in lab/full-size")
+	flag.StringVar(&asked.from, "from", "", "the URL of a bucket into which kedge-lab has loaded acme/app, with a real shape and these sizes")
+	flag.StringVar(&asked.histories, "histories", "", "with -from, where the history is kept: histories in kedge-lab's --dir")
+	flag.Uint64Var(&asked.seed, "seed", 1, "with -from, the history's")
+	flag.BoolVar(&asked.unusualReads, "unusual-reads", false, "with -from, add those of kedge-lab's --field")
 }
 
 const (
@@ -116,6 +125,9 @@ func (f *fleet) isRemote(i int) bool { return i >= f.servers-f.remote }
 func (f *fleet) start(i int) {
 	links := &f.links[i%f.machines]
 	h := newHost(&f.network, addressOf(i), &links[0], &links[1])
+	if f.isRest(i) {
+		h.in, h.out, h.isRest = nil, nil, true
+	}
 	if f.peerless {
 		h.side.Store(int32(i + 1))
 	}
@@ -269,11 +281,15 @@ func (u unmetered) RoundTrip(r *http.Request) (*http.Response, error) {
 	return u.RoundTripper.RoundTrip(r)
 }
 
-func startFleet(t *testing.T, s setting) *fleet {
+func startFleet(t *testing.T, s setting, files map[string][]byte) *fleet {
 	f := &fleet{
-		T: t, setting: s, keys: must(auth.ParseKeys(auth.NewSecret())), bucket: buckettest.NewMemory(), links: make([][2]link, s.machines), nodes: make([]*node, s.servers),
+		T: t, setting: s, keys: must(auth.ParseKeys(auth.NewSecret())), bucket: buckettest.NewMemory(), links: make([][2]link, s.machines), nodes: make([]*node, s.running()),
 	}
-	f.bill = newBill(s.prefixReads)
+	for key, data := range files {
+		must(bucket.Write(t.Context(), f.bucket, key, data))
+		delete(files, key)
+	}
+	f.bill = newBill(s)
 	clients := newHost(&f.network, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), 1), nil, nil)
 	f.cluster = &target.Cluster{
 		Token: must(f.keys.Mint(auth.Grant{Subject: "lab", Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().Add(time.Hour)})),
@@ -283,6 +299,9 @@ func startFleet(t *testing.T, s setting) *fleet {
 		f.cluster.Servers = append(f.cluster.Servers, target.Process{URL: fmt.Sprint("http://", addressOf(i))})
 		f.start(i)
 		time.Sleep(10 * time.Millisecond)
+	}
+	for len(f.cluster.Servers) < s.servers {
+		f.cluster.Servers = append(f.cluster.Servers, f.cluster.Servers[0])
 	}
 	time.Sleep(45 * time.Second) // They are then no newcomers.
 	return f
@@ -300,14 +319,15 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 	if testing.Short() {
 		t.Skip("it starts a cluster")
 	}
+	model, files := s.history(t)
 	today := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(today)) // Flow control counts from the start of the process.
-		f := startFleet(t, s)
+		f := startFleet(t, s, files)
 		defer f.stop()
 		subject := bench.Subject{
 			Label: f.story, Cluster: f.cluster, Repository: string(repo), Progress: func(text string) { fmt.Println(text) },
-			Model: gen.New(gen.Spec{Seed: 1, Files: f.files, Commits: f.commits, BulkBytes: f.bulkMiB << 20, Refs: f.refs}),
+			Model: model,
 		}
 		must(0, subject.Model.Load(t.Context(), f.cluster.Remote(0, string(repo)), subject.Progress))
 		load := bench.Load{
@@ -317,6 +337,12 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 		}
 		for i := 0; f.stalls && i < f.machines; i++ {
 			f.stall(i, mildStall)
+		}
+		if field := &load.Field; f.unusualReads {
+			field.BehindShare, field.DeepenShare, field.BlobsShare, field.OldGitShare, field.CheckoutShare = 0.003, 0.003, 0.01, 0.1, 0.1
+		}
+		if f.sample > 0 {
+			go f.announceForRest()
 		}
 		victims, strike := f.fault()
 		if strike != nil {
@@ -350,6 +376,9 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 			fmt.Printf(" %.0f", interval.SmallLoops().Millis(0.99))
 		}
 		fmt.Println()
+		if f.sample > 0 {
+			f.printSample(result)
+		}
 		if f.remote > 0 {
 			f.printNearPushes(result)
 		}

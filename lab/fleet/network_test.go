@@ -74,6 +74,8 @@ type host struct {
 	distance time.Duration
 	// Hosts on different sides do not reach each other. Side zero reaches all.
 	side atomic.Int32
+	// isRest says that it stands for the servers outside a sample.
+	isRest bool
 
 	closed            context.Context
 	closePort         context.CancelFunc

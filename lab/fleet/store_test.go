@@ -44,7 +44,9 @@ func (s store) exchange(ctx context.Context, call buckettest.Call, apply func() 
 		time.Sleep(oneWay)
 		return bucket.ErrUnavailable
 	}
-	s.bill.count(call)
+	if !s.host.isRest {
+		s.bill.count(call)
+	}
 	tier := control.Tiers["standard"]
 	half := oneWay + time.Duration(tier.Read)/2
 	switch call.Op {
@@ -83,7 +85,7 @@ type reader struct {
 
 func (r reader) read(ctx context.Context, key string, read func() (bytes int, _ error)) error {
 	s := r.store
-	if !s.bill.admit(key) {
+	if !s.host.isRest && !s.bill.admit(key) {
 		clock.Sleep(ctx, 2*(oneWay+s.host.distance)+time.Duration(control.Tiers["standard"].Read))
 		return retry.ErrNotNow
 	}
@@ -91,7 +93,9 @@ func (r reader) read(ctx context.Context, key string, read func() (bytes int, _ 
 	if err != nil {
 		return retry.Final(err)
 	}
-	s.bill.read(key, bytes)
+	if !s.host.isRest {
+		s.bill.read(key, bytes)
+	}
 	s.carry(ctx, s.host.in, bytes)
 	return nil
 }
