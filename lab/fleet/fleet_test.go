@@ -300,6 +300,7 @@ func startFleet(t *testing.T, s setting, files map[string][]byte) *fleet {
 		f.start(i)
 		time.Sleep(10 * time.Millisecond)
 	}
+	f.bill.committer = f.nodes[0].host
 	for len(f.cluster.Servers) < s.servers {
 		f.cluster.Servers = append(f.cluster.Servers, f.cluster.Servers[0])
 	}
