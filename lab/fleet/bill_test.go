@@ -95,8 +95,8 @@ func (b *bill) admit(key string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	prefix, limit := prefixOf(key), float64(b.setting.prefixReads)/b.setting.weight()
-	if stores := b.setting.stores; strings.HasPrefix(key, wal.DataPrefix) {
-		prefix, limit = fmt.Sprint(prefix, xxhash.Sum64String(key)%uint64(stores)), limit/float64(stores)
+	if parts := b.setting.quotas; strings.HasPrefix(key, wal.DataPrefix) {
+		prefix, limit = fmt.Sprint(prefix, xxhash.Sum64String(key)%uint64(parts)), limit/float64(parts)
 	}
 	if b.quotas[prefix] == nil {
 		b.quotas[prefix] = rate.NewLimiter(rate.Limit(limit), int(limit))

@@ -42,7 +42,7 @@ type setting struct {
 	stalls                         bool
 	directReads                    int
 	metrics                        string
-	sample, stores                 int
+	sample, quotas                 int
 	from, histories                string
 	seed                           uint64
 	unusualReads                   bool
@@ -74,7 +74,7 @@ func init() {
 	flag.IntVar(&asked.branches, "branches", 1500, "how many are live")
 	flag.Int64Var(&asked.bulkMiB, "bulk-mib", 0, "how much of the history is large blobs")
 	flag.IntVar(&asked.sample, "sample", 0, "with -peerless, run only so many of the servers, and one for the rest")
-	flag.IntVar(&asked.stores, "stores", 1, "how many share the keys of data, and their limit, as in lab/full-size")
+	flag.IntVar(&asked.quotas, "quotas", 1, "into how many parts the limit on data is divided by key, as among the stores of lab/full-size")
 	flag.StringVar(&asked.from, "from", "", "the URL of a bucket into which kedge-lab has loaded acme/app, with a real shape and these sizes")
 	flag.StringVar(&asked.histories, "histories", "", "with -from, where the history is kept: histories in kedge-lab's --dir")
 	flag.Uint64Var(&asked.seed, "seed", 1, "with -from, the history's")
