@@ -65,7 +65,8 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	var body net.Buffers
 	at, keptBytes := start, int64(0)
 	for _, s := range parts {
-		if <-s.done; s.body == nil {
+		<-s.done
+		if s.body == nil {
 			return t.store.RoundTrip(r)
 		}
 		if stop := min(end, s.end); at < stop {

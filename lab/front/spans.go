@@ -51,7 +51,8 @@ func (ss *spans) cover(path string, start, end int64) (parts []*span, own *span)
 			}
 		}
 	}
-	if lacks(end); own == nil {
+	lacks(end)
+	if own == nil {
 		return parts, nil
 	}
 	if ss.byPath == nil {
