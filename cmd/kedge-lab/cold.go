@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,12 +21,17 @@ import (
 // gitReadRate is about the most that real git reads, in bytes a second.
 const gitReadRate = 35e6
 
+// As in the benchmark, a sparse checkout has sparseShare of the files, and a blobless clone asks for lazyBlobs.
+const sparseShare, lazyBlobs = 0.01, 100
+
 type coldCommand struct {
 	Subject   subjectFlags  `embed:""`
 	Rounds    int           `default:"3" help:"How often to measure each."`
 	Settle    time.Duration `default:"30s" help:"How long upkeep has, after loading."`
 	FullClone string        `default:"checked" enum:"checked,unchecked,none" help:"Whether to time a full clone, a blobless one and a far fetch. One of over 1 GiB is checked as it arrives, which slows it."`
 	Behind    int           `default:"3400" help:"How many commits the far fetch lacks."`
+	Deepen    int           `default:"50" help:"By how many commits a depth-1 clone is deepened."`
+	Kind      []string      `default:"loop,depth-1,sparse,blobs,checkout,deepen,behind,blobless,full" enum:"loop,depth-1,sparse,blobs,checkout,deepen,unshallow,behind,blobless,full" help:"Which requests to send: ${enum}."`
 	ColdArg   []string      `sep:"none" help:"One more argument for the new servers, as in --cold-arg=--cache-limit=3GiB."`
 	GC        bool          `help:"Then run gc on a new server, and measure again beside it and after it."`
 	Empty     []string      `placeholder:"URL" help:"With --url: servers that have just joined with empty disks, one for each round of each request."`
@@ -54,24 +61,37 @@ type coldRequest struct {
 	send func(*upkeep.Loner) (upkeep.Cost, error)
 }
 
-func (c *coldCommand) requests(ctx context.Context, model *gen.Repository) []coldRequest {
-	requests := []coldRequest{
-		{"push and fetch", func(l *upkeep.Loner) (upkeep.Cost, error) { return l.Loop(ctx) }},
-		{"depth-1 clone", func(l *upkeep.Loner) (upkeep.Cost, error) { return l.Clone(ctx, 1, gitReadRate, true) }},
-	}
-	if c.FullClone == "none" {
-		return requests
-	}
+func (c *coldCommand) requests(ctx context.Context, model *gen.Repository) (requests []coldRequest) {
 	checked := c.FullClone == "checked"
-	return append(requests,
-		coldRequest{"far fetch", func(l *upkeep.Loner) (upkeep.Cost, error) {
-			return l.Fetch(ctx, gen.Fetch{Have: model.Behind(c.Behind)}, 0, checked)
-		}},
-		coldRequest{"blobless clone", func(l *upkeep.Loner) (upkeep.Cost, error) {
-			return l.Fetch(ctx, gen.Fetch{Filter: "blob:none"}, 0, checked)
-		}},
-		coldRequest{"full clone", func(l *upkeep.Loner) (upkeep.Cost, error) { return l.Clone(ctx, 0, 0, checked) }},
-	)
+	for _, kind := range c.Kind {
+		if c.FullClone == "none" && slices.Contains([]string{"behind", "blobless", "full", "unshallow"}, kind) {
+			continue
+		}
+		requests = append(requests, coldRequest{kind, func(l *upkeep.Loner) (upkeep.Cost, error) {
+			switch kind {
+			case "loop":
+				return l.Loop(ctx)
+			case "depth-1":
+				return l.Clone(ctx, 1, gitReadRate, true)
+			case "sparse":
+				return l.Fetch(ctx, gen.Fetch{Depth: 1, Filter: model.Sparses(sparseShare)[0].Filter()}, 0, true)
+			case "blobs":
+				return l.Blobs(ctx, lazyBlobs)
+			case "checkout":
+				return l.Blobs(ctx, math.MaxInt)
+			case "deepen":
+				return l.Fetch(ctx, gen.Fetch{Have: model.Tip(), HaveShallow: true, Depth: 1 + c.Deepen}, 0, true)
+			case "unshallow":
+				return l.Fetch(ctx, gen.Fetch{Have: model.Tip(), HaveShallow: true, Depth: gen.InfiniteDepth}, 0, checked)
+			case "behind":
+				return l.Fetch(ctx, gen.Fetch{Have: model.Behind(c.Behind)}, 0, checked)
+			case "blobless":
+				return l.Fetch(ctx, gen.Fetch{Filter: "blob:none"}, 0, checked)
+			}
+			return l.Clone(ctx, 0, 0, checked)
+		}})
+	}
+	return requests
 }
 
 func (c *coldCommand) Run(ctx context.Context) error {
@@ -86,7 +106,8 @@ func (c *coldCommand) Run(ctx context.Context) error {
 		gc.Go(func() error {
 			return c.withLoner(ctx, s, 0, func(l *upkeep.Loner) error {
 				cost, report, err := l.Collect(ctx)
-				fmt.Printf("gc              %.1f s, %.1f MB read, cache %.0f MB: %s\n", cost.Took.Seconds(), float64(cost.ReadBytes)/1e6, float64(cost.CacheBytes)/1e6, report)
+				fmt.Printf("gc         %.1f s, %.1f MB read, memory %.0f MB, cache %.0f MB: %s\n",
+					cost.Took.Seconds(), float64(cost.ReadBytes)/1e6, float64(cost.MemoryBytes)/1e6, float64(cost.CacheBytes)/1e6, report)
 				return err
 			})
 		})
@@ -108,7 +129,7 @@ func (c *coldCommand) measureEach(ctx context.Context, s upkeep.Subject, rounds 
 				return err
 			}
 			warm, err := request.send(l)
-			fmt.Printf("%-14s  cold: %v;  warm: %v\n", request.name, cold, warm)
+			fmt.Printf("%-10s cold: %v\n%10s warm: %v\n", request.name, cold, "", warm)
 			return err
 		})
 		if err != nil {

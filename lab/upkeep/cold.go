@@ -37,13 +37,19 @@ type Cost struct {
 	// FirstByte is the wait for the pack.
 	FirstByte, Took      time.Duration
 	SentBytes, ReadBytes int64
+	// Requests counts those to the bucket.
+	Requests   int
+	CPUSeconds float64
+	// MemoryBytes is the most that the server was seen to take, without mapped files.
+	MemoryBytes int64
 	// CacheBytes is the most that the cache folder was seen to take.
 	CacheBytes int64
 }
 
 func (c Cost) String() string {
-	return fmt.Sprintf("first byte %.2f s, all %.2f s, %.1f MB sent at %.0f MB/s, %.1f MB read, cache %.0f MB", c.FirstByte.Seconds(),
-		c.Took.Seconds(), float64(c.SentBytes)/1e6, float64(c.SentBytes)/1e6/c.Took.Seconds(), float64(c.ReadBytes)/1e6, float64(c.CacheBytes)/1e6)
+	return fmt.Sprintf("first byte %.2f s, all %.2f s, %.1f MB sent at %.0f MB/s, %.1f MB read in %d requests, %.1f processor s, memory %.0f MB, cache %.0f MB",
+		c.FirstByte.Seconds(), c.Took.Seconds(), float64(c.SentBytes)/1e6, float64(c.SentBytes)/1e6/c.Took.Seconds(), float64(c.ReadBytes)/1e6,
+		c.Requests, c.CPUSeconds, float64(c.MemoryBytes)/1e6, float64(c.CacheBytes)/1e6)
 }
 
 // StartLoner starts a server with its cache in dir, and more flags of kedge serve.
@@ -66,11 +72,11 @@ func (l *Loner) measure(ctx context.Context, request func() (sentBytes int64, ch
 	if err != nil {
 		return c, err
 	}
-	began, peakBytes := time.Now(), watchFolder(l.dir, l.cluster.Servers[0].PID)
+	began, peaks := time.Now(), l.watch()
 	l.firstByte = began
 	sent, check, err := request()
 	c = Cost{FirstByte: l.firstByte.Sub(began), Took: time.Since(began), SentBytes: sent}
-	c.CacheBytes = peakBytes()
+	c.CacheBytes, c.MemoryBytes = peaks()
 	if err == nil {
 		err = gen.Interruptible(ctx, check)
 	}
@@ -79,36 +85,43 @@ func (l *Loner) measure(ctx context.Context, request func() (sentBytes int64, ch
 	}
 	after, err := l.cluster.Scrape(ctx, 0)
 	c.ReadBytes = int64(after[metric] - before[metric])
+	c.CPUSeconds = after["process_cpu_seconds_total"] - before["process_cpu_seconds_total"]
+	for series, count := range after {
+		if strings.HasPrefix(series, "kedge_storage_requests_total{") {
+			c.Requests += int(count - before[series])
+		}
+	}
 	return c, err
 }
 
-// watchFolder looks at the disk that a folder takes, until its result is called. That includes the files there that have no name, if the
-// system shows those that a process has open.
-func watchFolder(dir string, pid int) (peakBytes func() int64) {
-	stop, peak := make(chan struct{}), make(chan int64)
-	go func() {
-		var most int64
+// watch looks at the server's memory, and the disk that its folder takes, until its result is called. That includes the files
+// there that have no name, if the system shows those that a process has open.
+func (l *Loner) watch() (peaks func() (folderBytes, memoryBytes int64)) {
+	var folder, memory int64
+	var watcher sync.WaitGroup
+	stop := make(chan struct{})
+	watcher.Go(func() {
 		for ended := false; !ended; {
 			select {
 			case <-stop:
 				ended = true
 			case <-time.After(time.Second / 10):
 			}
-			bytes := namelessBytes(dir, pid)
-			_ = filepath.WalkDir(dir, func(name string, _ fs.DirEntry, _ error) error { // Files come and go meanwhile.
+			bytes := namelessBytes(l.dir, l.cluster.Servers[0].PID)
+			_ = filepath.WalkDir(l.dir, func(name string, _ fs.DirEntry, _ error) error { // Files come and go meanwhile.
 				var info syscall.Stat_t
 				if syscall.Lstat(name, &info) == nil {
 					bytes += info.Blocks * 512
 				}
 				return nil
 			})
-			most = max(most, bytes)
+			folder, memory = max(folder, bytes), max(memory, target.AnonBytes(l.cluster.Servers[0].PID))
 		}
-		peak <- most
-	}()
-	return func() int64 {
+	})
+	return func() (int64, int64) {
 		close(stop)
-		return <-peak
+		watcher.Wait()
+		return folder, memory
 	}
 }
 
@@ -166,8 +179,30 @@ func (l *Loner) Clone(ctx context.Context, depth int, readRate float64, checked 
 func (l *Loner) Fetch(ctx context.Context, f gen.Fetch, readRate float64, checked bool) (Cost, error) {
 	remote := l.cluster.Remote(0, l.subject.Repository).View(gen.Main)
 	remote.ReadRate = readRate
+	if strings.HasPrefix(f.Filter, "sparse:") { // A client that may push would be sent all trees.
+		var err error
+		if remote.Token, err = l.cluster.ReadToken(ctx, false); err != nil {
+			return Cost{}, err
+		}
+	}
 	f.Want = l.subject.Model.Tip()
 	return l.measure(ctx, func() (int64, func() error, error) { return l.fetch(ctx, remote, gen.Main, f, checked) })
+}
+
+// Blobs fetches some files of the default branch by id, as a blobless clone does.
+func (l *Loner) Blobs(ctx context.Context, count int) (Cost, error) {
+	model := l.subject.Model
+	ids := model.Blobs(rand.New(rand.NewPCG(1, 1)), model.Tip(), count)
+	return l.measure(ctx, func() (int64, func() error, error) {
+		session := l.cluster.Remote(0, l.subject.Repository).View(gen.Main).Open(ctx)
+		defer session.Close()
+		if err := session.Handshake(); err != nil {
+			return 0, nil, err
+		}
+		session.OnPiece = sync.OnceFunc(func() { l.firstByte = time.Now() })
+		answer, err := session.Ask(nil, client.Request{Wants: ids, Shallows: []wire.ID{model.Tip().ID}, Filter: "blob:none", NoTags: true})
+		return session.Received, func() error { return model.CheckBlobs(ids, answer.Pack) }, err
+	})
 }
 
 func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f gen.Fetch, checked bool) (int64, func() error, error) {
@@ -176,6 +211,12 @@ func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f g
 	request := client.Request{Wants: []wire.ID{f.Want.ID}, Depth: f.Depth, Filter: f.Filter, NoTags: true}
 	if f.Have != nil {
 		request.Haves = []wire.ID{f.Have.ID}
+	}
+	if f.HaveShallow {
+		request.Shallows = request.Haves
+		if f.Depth != gen.InfiniteDepth {
+			request.Depth, request.Relative = f.Depth-1, true
+		}
 	}
 	if err := session.Handshake(); err != nil {
 		return 0, nil, err
@@ -189,7 +230,7 @@ func (l *Loner) fetch(ctx context.Context, remote client.Remote, ref string, f g
 	case !checked:
 		session.Pack = io.Discard
 		_, err = session.Ask(nil, request)
-	case f.Depth == 0 && l.subject.Model.Huge:
+	case (f.Depth == 0 || f.Depth == gen.InfiniteDepth) && l.subject.Model.Huge:
 		wrong, err = l.subject.Model.CheckArriving(session, request, f)
 	default:
 		answer, err := session.Ask(nil, request)
