@@ -3,6 +3,8 @@ package pack
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,8 +12,12 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// MaxGathered bounds the objects of one [Set.Gather].
-const MaxGathered = 32
+const (
+	// MaxGathered bounds the objects of one [Set.Gather].
+	MaxGathered = 32
+	// A long read waits for longGatherWidth blocks at a time, which leaves half of a server's calls to the others.
+	longGatherWidth = 16
+)
 
 // withoutWaiting makes a read fail at once unless its blocks are here.
 var withoutWaiting = func() context.Context {
@@ -23,18 +29,78 @@ var withoutWaiting = func() context.Context {
 // Gather brings here, side by side, the blocks that reading some small objects would wait for one after another.
 // It ignores the ids after the first MaxGathered. It fails only if their reader would, and might have to wait again to learn that.
 func (s *Set) Gather(ids []git.ID) error {
-	if s == nil || s.ctx == nil || len(ids) < 2 {
+	return gather(s, ids[:min(len(ids), MaxGathered)], MaxGathered, (*reader).touch)
+}
+
+// GatherBodies is Gather for any number of ids. The cache must have room for their blocks.
+func (s *Set) GatherBodies(ids []git.ID) error {
+	return gather(s, ids, longGatherWidth, (*reader).touch)
+}
+
+// GatherRows is GatherBodies for looking them up.
+func (s *Set) GatherRows(ids []git.ID) error {
+	return gather(s, ids, longGatherWidth, func(r *reader, id git.ID) error {
+		_, _, err := r.Find(id)
+		return err
+	})
+}
+
+// GatherEntries is GatherBodies for the first block of each one's own entry.
+func (s *Set) GatherEntries(objects []Object) error {
+	type block struct {
+		file  *File
+		start int64
+	}
+	var blocks []block
+	for _, o := range objects {
+		if b := (block{o.File, o.Offset - o.Offset%BlockBytes}); !o.IsHere() && !slices.Contains(blocks, b) {
+			blocks = append(blocks, b)
+		}
+	}
+	return gather(s, blocks, longGatherWidth, func(r *reader, b block) error { return b.file.readAt(r.context(), make([]byte, 1), b.start) })
+}
+
+// IsHere reports whether the start of an object's entry can be read without a wait, as far as its source can tell.
+func (o Object) IsHere() bool {
+	source, ok := o.File.source.(Resident)
+	return !ok || o.Offset >= o.File.tailStart() || source.Has(o.Offset)
+}
+
+// BodyIfHere is Body, from the object's own entries. It reports false in place of any wait or error.
+func (s *Set) BodyIfHere(o Object) ([]byte, bool) {
+	r := s.impatient()
+	body, ok, err := r.read(r.preferredForm(o))
+	return body, ok && err == nil
+}
+
+func (s *Set) impatient() *reader {
+	here := *s
+	here.ctx, here.present, here.shortcut = withoutWaiting, nil, nil
+	return &reader{Set: &here}
+}
+
+// gather calls read, width at a time, for the items for which it would wait.
+func gather[T any](s *Set, items []T, width int, read func(*reader, T) error) error {
+	if s == nil || s.ctx == nil || len(items) < 2 {
 		return nil
 	}
-	var waits errgroup.Group
-	here := reader{Set: s.For(withoutWaiting, nil).WithShortcut(nil)}
-	for _, id := range ids[:min(len(ids), MaxGathered)] {
-		if here.touch(id) == nil {
+	var (
+		waits  errgroup.Group
+		failed atomic.Bool
+	)
+	waits.SetLimit(width)
+	here := s.impatient()
+	for _, item := range items {
+		if failed.Load() {
+			break
+		}
+		if read(here, item) == nil {
 			continue
 		}
 		waits.Go(guard.Func(func() error {
 			anywhere := s.newReader()
-			if err := anywhere.touch(id); !errors.Is(err, ErrGone) && !errors.Is(err, ErrCorrupt) {
+			if err := read(&anywhere, item); err != nil && !errors.Is(err, ErrGone) && !errors.Is(err, ErrCorrupt) {
+				failed.Store(true)
 				return err
 			}
 			return nil

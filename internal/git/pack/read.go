@@ -26,6 +26,11 @@ func (s *Set) Body(o Object) (body []byte, err error) {
 		return s.tally(body), nil
 	}
 	r := s.newReader()
+	if r.cutsShort { // The shortcut's blocks may be missing where the object's own are not.
+		if body, ok := s.BodyIfHere(o); ok {
+			return body, nil
+		}
+	}
 	body, ok, err := r.read(r.preferredForm(o))
 	if errors.Is(err, errTakeShortcut) {
 		body, ok, err = r.read(r.preferredForm(o))

@@ -55,7 +55,7 @@ func (r *reader) noteWait(o Object) error {
 	if r.shortcut == nil {
 		return nil
 	}
-	if source, ok := o.File.source.(Resident); ok && o.Offset < o.File.tailStart() && !source.Has(o.Offset) {
+	if !o.IsHere() {
 		r.shortcut.waits.Add(1)
 	}
 	if r.cutsShort || r.shortcut.entries == nil || r.Waits() < waitsBeforeShortcut {

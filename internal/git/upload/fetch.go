@@ -93,8 +93,26 @@ func (f *fetch) resolveWants() error {
 	f.resolved = true
 	// Wants that lie on one chain of tags must not each go down all of it.
 	followed := map[git.ID]bool{}
-	for i, id := range f.wants {
-		if err := f.step(i); err != nil {
+	isBlob, err := f.knownBlobs()
+	if err != nil {
+		return err
+	}
+	unknown := f.wants
+	if isBlob != nil {
+		unknown = nil
+		for i, id := range f.wants {
+			if isBlob[i] {
+				f.named = append(f.named, packer.Named{ID: id, Type: git.TypeBlob})
+			} else {
+				unknown = append(unknown, id)
+			}
+		}
+	}
+	for i, id := range unknown {
+		if i%gatheredWants == 0 {
+			err = f.objects.GatherRows(unknown[i:min(len(unknown), i+gatheredWants)])
+		}
+		if err := cmp.Or(err, f.step(i)); err != nil {
 			return err
 		}
 		object, err := f.objects.Get(id)
@@ -116,6 +134,20 @@ func (f *fetch) resolveWants() error {
 		}
 	}
 	return nil
+}
+
+// gatheredWants are looked up side by side.
+const gatheredWants = 256
+
+// knownBlobs is [packer.Snapshot.Blobs], for a request that begins as a checkout's does. To look up all its files would read the index of every pack.
+func (f *fetch) knownBlobs() ([]bool, error) {
+	if len(f.wants) < packer.MinCheckoutBlobs || f.repo == nil {
+		return nil, nil
+	}
+	if first, _, err := f.objects.Find(f.wants[0]); err != nil || first.Type != git.TypeBlob {
+		return nil, err
+	}
+	return f.repo.SnapshotPack().Blobs(f.objects, f.wants), nil
 }
 
 // tagged returns the object that a tag points at.

@@ -101,9 +101,13 @@ func (p *bitmapPlanner) chooseBases(plan *bitmapPlan) error {
 	// offsets has those of the objects so far that are sent from file.
 	var file *pack.File
 	var offsets []int64
+	var gathered place
 	for at := range p.send.All() {
 		object, err := p.places.At(at)
 		if err = cmp.Or(err, p.step(object.Length)); err != nil {
+			return err
+		}
+		if err := plan.gatherEntries(object, at, &gathered, func(o pack.Object) bool { return o.Depth > 0 }); err != nil {
 			return err
 		}
 		if object.File != file {
@@ -146,6 +150,9 @@ func (p *bitmapPlanner) chooseBase(plan *bitmapPlan, at place, object pack.Objec
 		entry, err := p.Objects.Entry(object)
 		if err == nil {
 			base, err = plan.storedBase(at, object, entry)
+		}
+		if err == nil && base != history.Nowhere && p.held.has(entry.BaseID) {
+			p.clientHas.Set(base)
 		}
 		if err == nil && p.Thin && base != history.Nowhere && !p.send.Has(base) {
 			err = p.seek(base, object)

@@ -39,6 +39,8 @@ type bitmapPlanner struct {
 	// wholeTrees is those that must be marked in full, and edges the trees of the client's
 	// commits that are next to the span.
 	wholeTrees, edges []git.ID
+	// held is all that is under the client's nearest trees, if the snapshot pack could tell. Those are then not marked.
+	held idList
 }
 
 func (j *job) bitmapPlan() (*bitmapPlan, error) {
@@ -96,6 +98,7 @@ const planning = "planning"
 func (p *bitmapPlanner) reserve() error {
 	const step = 64 << 10
 	bytes := p.places.Len()*6/8 + 2*git.MaxIDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes() + parsedCommitBytes*len(p.parsed)
+	bytes += listedIDBytes * cap(p.held.ids)
 	return cost.Of(p.ctx).Reserve(planning, int64(bytes/step+1)*step)
 }
 
@@ -228,10 +231,16 @@ func (p *bitmapPlanner) markWholeTrees() error {
 	if !p.Filter.needsTrees() {
 		return nil
 	}
-	m := &marker{job: p.job, places: p.places, bitmap: p.clientHas}
+	m := &marker{job: p.job, places: p.places, bitmap: p.clientHas, held: &p.held}
 	trees, err := p.clientTrees()
+	if err == nil {
+		err = p.listHeld(trees)
+	}
 	for i := 0; i < len(trees) && err == nil; i++ {
 		err = m.markTree(trees[i])
+	}
+	if err == nil && len(p.held.ids) > 0 {
+		err = p.gatherTrees(m.last, p.wholeTrees)
 	}
 	m.bitmap = slices.Clone(p.clientHas)
 	if p.Filter.depth > 0 {
@@ -248,7 +257,7 @@ func (p *bitmapPlanner) markWholeTrees() error {
 		}
 	}
 	p.send.Add(m.bitmap)
-	return err
+	return cmp.Or(err, p.markHeld())
 }
 
 func (p *bitmapPlanner) addVersion(at place, like git.ID) error {

@@ -71,6 +71,9 @@ type bitmapWriter struct {
 	// runs is the latest ones, oldest first, and last the place that was written last.
 	runs []run
 	last place
+	// The entries before gathered have been asked for, and the bodies of all but the last ungathered that are rebased.
+	gathered   place
+	ungathered int
 }
 
 // A run is objects that lie side by side in their stored pack, and as far apart in the answer.
@@ -82,7 +85,8 @@ type run struct {
 }
 
 func (p *bitmapPlan) write(out *stream) error {
-	w := &bitmapWriter{bitmapPlan: p, out: out, runs: make([]run, 0, min(maxRuns, p.count()))}
+	w := &bitmapWriter{bitmapPlan: p, out: out, runs: make([]run, 0, min(maxRuns, p.count())), ungathered: len(p.rebased)}
+	p.nextBodies = w.nextRebased
 	var err error
 	p.send.Iterate(func(at uint32) bool {
 		err = w.writeOne(place(at))
@@ -97,6 +101,9 @@ func (w *bitmapWriter) writeOne(at place) error {
 		return err
 	}
 	if err := w.step(object.Length); err != nil {
+		return err
+	}
+	if err := w.gatherEntries(object, at, &w.gathered, isSmall); err != nil {
 		return err
 	}
 	w.noteOffset(at, object)

@@ -19,8 +19,8 @@ const (
 // maxStoredCommits is how many commits of the stored graph make a bitmapPlan the cheaper one.
 const maxStoredCommits = 64
 
-// minCheckoutBlobs is how many blobs must be wanted by id for the snapshot pack to be worth reading.
-const minCheckoutBlobs = 512
+// MinCheckoutBlobs is how many blobs must be wanted by id for the snapshot pack to be worth reading.
+const MinCheckoutBlobs = 16
 
 var errTooLarge = errors.New("too large for a plan")
 
@@ -78,7 +78,7 @@ func (j *job) startsWithSnapshot(commits []*history.Commit) bool {
 // history they lie a few to each block of the stored packs, and side by side in the snapshot pack.
 func (j *job) isCheckout() bool {
 	isOther := func(n Named) bool { return n.Type != git.TypeBlob }
-	return len(j.Span.Wants) == 0 && len(j.Named) >= minCheckoutBlobs && !slices.ContainsFunc(j.Named, isOther)
+	return len(j.Span.Wants) == 0 && len(j.Named) >= MinCheckoutBlobs && !slices.ContainsFunc(j.Named, isOther)
 }
 
 func (p *listPlan) fill(commits []*history.Commit) error {
@@ -91,11 +91,12 @@ func (p *listPlan) fill(commits []*history.Commit) error {
 	if err := p.dropCopies(); err != nil {
 		return err
 	}
-	isCheckout := p.isCheckout()
-	for _, object := range p.Named {
-		if !isCheckout || !p.kept.choose(object.ID) {
-			p.append(object.ID, git.ID{})
-		}
+	named := p.Named
+	if p.isCheckout() {
+		named = p.kept.chooseBlobs(named)
+	}
+	for _, object := range named {
+		p.append(object.ID, git.ID{})
 	}
 	return p.addTags()
 }

@@ -40,6 +40,11 @@ const (
 
 func (w *listWriter) writeAll(withBlobs bool) error {
 	for i := range w.ids {
+		if i%gatheredObjects == 0 {
+			if err := w.gatherFrom(i, withBlobs); err != nil {
+				return err
+			}
+		}
 		if err := w.writeOne(i, withBlobs); err != nil {
 			return err
 		}
@@ -61,10 +66,7 @@ func (w *listWriter) writeOne(i int, withBlobs bool) error {
 	if err != nil {
 		return err
 	}
-	var previous git.ID
-	if i >= w.snapshotLen {
-		previous = w.previous[i-w.snapshotLen]
-	}
+	previous := w.previousOf(i)
 	var from base
 	if entry.IsDelta() {
 		if at := w.index(entry.BaseID); at >= 0 {
@@ -95,6 +97,13 @@ func (w *listWriter) writeOne(i int, withBlobs bool) error {
 		w.blobCount++
 	}
 	return err
+}
+
+func (w *listWriter) previousOf(i int) git.ID {
+	if i < w.snapshotLen {
+		return git.ID{}
+	}
+	return w.previous[i-w.snapshotLen]
 }
 
 // writeRebased is [job.writeNew] on an earlier version, or for want of one on a blob that may be like the object.

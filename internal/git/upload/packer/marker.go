@@ -11,6 +11,8 @@ type marker struct {
 	*job
 	places *history.Places
 	bitmap history.Bitmap
+	// held is objects that count as marked, with all that is under them.
+	held *idList
 	// depthLimit, unless 0, is the depth from which nothing is marked. A marked
 	// tree may then have unmarked entries, so depths says which trees need a visit:
 	// it holds the least depth at which each was seen.
@@ -54,6 +56,9 @@ func (m *marker) descend(root comparison, depth int) error {
 
 // visit marks a tree or blob, and notes a tree that has to be looked into.
 func (m *marker) visit(t git.Type, c comparison, depth int) error {
+	if m.held.has(c.tree) || (t == git.TypeBlob && m.Filter.omits(t)) {
+		return nil
+	}
 	at, err := m.places.Find(c.tree)
 	if err != nil {
 		return err

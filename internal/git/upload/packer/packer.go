@@ -92,6 +92,10 @@ type job struct {
 	// uncheckedBytes is how much it has gone through since step last asked for its turn.
 	uncheckedBytes int64
 	thrift         thrift
+	// nextBodies, unless nil, returns objects whose bodies will soon be made, and that it has not returned before.
+	nextBodies func() ([]pack.Object, error)
+	// gatheredEntries counts those that were asked for because they were not here.
+	gatheredEntries int64
 }
 
 // Write writes the pack that spec asks for.

@@ -141,13 +141,13 @@ func (s *stream) writeRemembered(r recipe, made memo.Value) error {
 	return err
 }
 
-// errNoBase means that what an entry would be made from is not to be had, as when only the client still has its base.
+// errNoBase means that what an entry would be made from is not to be had, as when only the client still has its base, or it is not worth a wait.
 var errNoBase = errors.New("the base cannot be read")
 
 // encode returns an object's body, or unless base is zero a delta on that. It reports false if no delta pays.
 func (j *job) encode(objects *pack.Set, object pack.Object, base git.ID) (data []byte, ok bool, err error) {
 	if base.IsZero() {
-		data, err = objects.Body(object)
+		data, err = j.bodyOf(objects, object)
 		return data, true, err
 	}
 	old, err := objects.Get(base)
@@ -161,7 +161,7 @@ func (j *job) encode(objects *pack.Set, object pack.Object, base git.ID) (data [
 	}
 	var from []byte
 	if err == nil {
-		from, err = objects.Body(old)
+		from, err = j.baseOf(objects, old, object)
 	}
 	if errors.Is(err, pack.ErrMissing) {
 		return nil, false, errNoBase
@@ -169,7 +169,7 @@ func (j *job) encode(objects *pack.Set, object pack.Object, base git.ID) (data [
 	if err != nil {
 		return nil, false, err
 	}
-	to, err := objects.Body(object)
+	to, err := j.bodyOf(objects, object)
 	if err != nil || !mayResemble(from, to) {
 		return nil, false, err
 	}

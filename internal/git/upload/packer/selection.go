@@ -85,6 +85,31 @@ func (s *selection) choose(id git.ID) bool {
 	return number >= 0
 }
 
+// chooseBlobs is choose for many. It returns those that the snapshot pack lacks.
+func (s *selection) chooseBlobs(blobs []Named) (lacking []Named) {
+	if s == nil {
+		return blobs
+	}
+	var ids idList
+	ids.reserve(len(blobs))
+	for _, blob := range blobs {
+		ids.add(blob.ID)
+	}
+	isChosen := make([]bool, len(ids.ids))
+	for _, l := range s.snapshot {
+		l.eachBlob(&ids, func(i, listed int) {
+			s.chooseNumber(l.first + i)
+			isChosen[listed] = true
+		})
+	}
+	for i, id := range ids.ids {
+		if !isChosen[i] {
+			lacking = append(lacking, Named{id, git.TypeBlob})
+		}
+	}
+	return lacking
+}
+
 // chooseAlone is choose for a tree without what is under it. No later choose may reach that tree.
 func (s *selection) chooseAlone(id git.ID) bool {
 	number := s.find(id)

@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/checked"
+	"kedge.dev/kedge/internal/git/pack"
 )
 
 // A Snapshot is a snapshot pack: all the objects under the tree of a recent commit, ready to be sent. Other
@@ -217,6 +218,68 @@ func (s snapshot) number(id git.ID) int {
 		}
 	}
 	return -1
+}
+
+// prefetch starts to read whole sections of each layer.
+func (s snapshot) prefetch(sections ...int) {
+	for _, l := range s {
+		for _, section := range sections {
+			if l.blocks != nil {
+				l.blocks.Prefetch(l.Offset(section, 0), l.Offset(section, l.Len(section)))
+			}
+		}
+	}
+}
+
+// eachBlob calls found for those of some ids that are blobs of the layer, with the index of each there and in the list.
+func (l *layer) eachBlob(ids *idList, found func(index, listed int)) {
+	// A lookup copies two pages, which take as long as scannedIDs. It also waits for up to two blocks in turn, which take as long as askedIDs at once.
+	const scannedIDs, askedIDs = 128, 32 << 10
+	isScan := len(ids.ids)*scannedIDs >= l.count
+	if !isScan && len(ids.ids)*askedIDs >= l.count {
+		snapshot{l}.prefetch(sectionSlots)
+	}
+	if len(ids.ids)*askedIDs >= l.count {
+		snapshot{l}.prefetch(sectionIDs)
+	}
+	if !isScan {
+		for listed, id := range ids.ids {
+			if i := l.index(id); i >= l.trees {
+				found(i, listed)
+			}
+		}
+		return
+	}
+	for i := l.trees; i < l.count; i++ {
+		if listed := ids.index(l.id(i)); listed >= 0 {
+			found(i, listed)
+		}
+	}
+}
+
+// Blobs reports which of some distinct ids it knows to be blobs of objects, or returns nil. It looks up only each layer's root there, since objects has all that is under that.
+func (s Snapshot) Blobs(objects *pack.Set, ids []git.ID) []bool {
+	layers, list, isBlob := s.open(), &idList{}, make([]bool, len(ids))
+	list.reserve(len(ids))
+	for _, id := range ids {
+		if !list.add(id) {
+			return nil
+		}
+	}
+	var roots []git.ID
+	for _, l := range layers {
+		roots = append(roots, l.id(0))
+		l.eachBlob(list, func(_, listed int) { isBlob[listed] = true })
+	}
+	if layers.isDamaged() || objects.GatherRows(roots) != nil {
+		return nil
+	}
+	for _, root := range roots {
+		if _, found, _ := objects.Find(root); !found { // After an error, the ids are looked up themselves.
+			return nil
+		}
+	}
+	return isBlob
 }
 
 // locate returns which layer has a number, and its index there.
