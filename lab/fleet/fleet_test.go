@@ -39,6 +39,7 @@ type setting struct {
 	ownConnections, peerless       bool
 	files, commits, refs, branches int
 	bulkMiB                        int64
+	accessLog                      bool
 	stalls                         bool
 	directReads                    int
 	metrics                        string
@@ -65,6 +66,7 @@ func init() {
 	flag.IntVar(&asked.logLevel, "log-level", int(slog.LevelWarn), "the servers' least level, as in log/slog")
 	flag.BoolVar(&asked.ownConnections, "own-connections", false, "the servers' flag")
 	flag.IntVar(&asked.prefixReads, "prefix-reads", control.S3Limits.PrefixReads, "how many reads of one prefix the store serves in a second")
+	flag.BoolVar(&asked.accessLog, "access-log", false, "print a line for each request, with its phases")
 	flag.BoolVar(&asked.stalls, "stalls", false, "every machine stalls for up to 10 ms, five times a second")
 	flag.IntVar(&asked.directReads, "direct-reads", 0, "the servers' flag; a part of a fleet has that part of the default")
 	flag.StringVar(&asked.metrics, "metrics", "", "a pattern for the servers' metrics to print")
@@ -143,6 +145,9 @@ func (f *fleet) start(i int) {
 		MemoryBytes: 1 << 40, // Each sees the heap of all.
 		IdleAfter:   10 * time.Minute, Retain: 24 * time.Hour, DrainGrace: time.Second, DrainTimeout: time.Minute, Now: time.Now,
 		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.Level(f.logLevel)})).With("server", i),
+	}
+	if f.accessLog {
+		config.AccessLog = slog.New(slog.NewJSONHandler(lifeLog{h}, nil)).With("server", i)
 	}
 	ctx, cancel := context.WithCancel(h.alive)
 	var running sync.WaitGroup
@@ -347,6 +352,7 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 		}
 		victims, strike := f.fault()
 		if strike != nil {
+			fmt.Println("victims:", victims)
 			load.Fault = bench.Fault{Action: bench.External, Servers: victims, At: f.faultAt}
 		}
 		var before map[string]float64
