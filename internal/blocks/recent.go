@@ -17,7 +17,7 @@ type recentFiles struct {
 
 	mu    sync.Mutex
 	byKey map[string][]byte
-	// own has the keys of the files that this server wrote, until it is sent them.
+	// own has the keys of the files that this server wrote or fetched, until it is sent them.
 	own   map[string]bool
 	order []recentFile
 	bytes int

@@ -208,7 +208,7 @@ func (s *Store) readPiece(ctx context.Context, piece bucket.Link, l lane, via Ro
 			return s.fly(ctx, l, piece.Size, []chunkID{id}, func(ctx context.Context, _ int) ([]byte, error) {
 				data, err := s.fetch(ctx, turn, call{Piece: piece}, l, via)
 				if err == nil && (via.Shared || via.Holder.Name != "") {
-					s.recent.put(piece.Name(), data)
+					s.recent.putOwn(piece.Name(), data) // A feed that brings it later must still pass it on.
 				}
 				return data, err
 			})

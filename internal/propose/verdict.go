@@ -123,7 +123,7 @@ func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error
 func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head, timeline *phase.Timeline) {
 	sent := time.Now()
 	if !p.set.commits.IsFirst(p.Repo(), proposal, known) && !proposal.Barrier {
-		p.ExpectVerdict(p.set.commits.SwapTime())
+		defer p.ExpectVerdict(proposal.ID, p.set.commits.SwapTime())()
 	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {
 		timeline.Add(phase.Forwarding, time.Since(sent)-head.Held())

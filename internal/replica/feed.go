@@ -134,7 +134,7 @@ func (s *Set) SpreadRecord(repo wal.Repo, key string, data []byte) {
 			return append(wal.AppendField([]byte{messageRecord}, []byte(key)), data...)
 		})
 		if r := s.peek(repo); r != nil {
-			r.log.index.NoteRecord(key)
+			r.log.index.NoteRecord(key, data)
 		}
 	}
 }
@@ -150,13 +150,17 @@ func (s *Set) spreadHead(repo wal.Repo, head commit.Head) {
 
 // SpreadOwnHead tells the replica and the peers of a head that this server has written, or read as their committer.
 func (s *Set) SpreadOwnHead(repo wal.Repo, head commit.Head) {
-	if s.feeds.fed(repo) && len(s.config.Peers.WarmPeers(string(repo))) > manyReplicas {
+	if s.feeds.fed(repo) && s.hasManyReplicas(repo) {
 		s.feeds.withhold(repo, head)
 	} else {
 		s.feeds.sendHead(repo, head)
 	}
 	s.learn(repo, head)
 	s.config.Peers.Hint(string(repo), uint64(head.Index.Position))
+}
+
+func (s *Set) hasManyReplicas(repo wal.Repo) bool {
+	return len(s.config.Peers.WarmPeers(string(repo))) > manyReplicas
 }
 
 func (s *Set) learn(repo wal.Repo, head commit.Head) {

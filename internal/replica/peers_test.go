@@ -107,6 +107,55 @@ func TestMessageThatComesRoundAgainIsNotPassedOn(t *testing.T) {
 	}
 }
 
+// Otherwise each server below it would have to fetch it too.
+func TestRecordThatWasFetchedAheadOfTheFeedIsStillPassedOn(t *testing.T) {
+	store := buckettest.NewMemory()
+	s := newSet(t, store, nil)
+	link, _ := bucket.Write(t.Context(), store, peerRepo.NewKey(0, wal.KindRecord), []byte("record"))
+	r := s.Open(peerRepo)
+	r.busy.Store(true)
+	if _, err := r.ReadFile(t.Context(), link); err != nil {
+		t.Fatal(err)
+	}
+	child := s.feeds.join(peerRepo)
+	s.SpreadRecord(peerRepo, link.Key, []byte("record"))
+	if len(child) != 1 {
+		t.Errorf("%d messages were passed on", len(child))
+	}
+}
+
+// manyPeers is onePeer in a large fleet.
+type manyPeers struct{ onePeer }
+
+func (manyPeers) WarmPeers(string) []cluster.Member { return make([]cluster.Member, manyReplicas+1) }
+
+func TestLargeFleetAsksItsParentOnlyForRecordsThatAreNotFresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, index := buckettest.NewMemory(), new(wal.Index).Next()
+		for range freshRecords + 1 {
+			proposal, _ := wal.Propose(&wal.Entry{Abandon: &wal.Abandon{}})
+			record, data := wal.NewRecord(0, []wal.Proposal{proposal})
+			if _, err := bucket.Write(t.Context(), store, record.Link(peerRepo).Key, data); err != nil || !index.Append(record) {
+				t.Fatal(err)
+			}
+		}
+		asked := 0
+		r := newSet(t, store, manyPeers{onePeer{answer: func(context.Context, []byte, io.Writer) error {
+			asked++
+			return io.ErrUnexpectedEOF
+		}}}).Open(peerRepo)
+		r.busy.Store(true)
+		r.noteParent(peer)
+		for _, record := range index.Tail {
+			read := &recordRead{done: make(chan struct{}), record: record}
+			builder{Files: r.Files}.readRecord(t.Context(), index, read)
+			if read.err != nil || asked != 1 {
+				t.Errorf("got %v, and the parent has been asked %d times; want once, for the oldest", read.err, asked)
+			}
+		}
+	})
+}
+
 func TestWithheldHeadsEndWithTheLatest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var f feeds

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/blocks"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -20,6 +22,8 @@ const (
 	coldReadAheadRecords = 64
 	readAheadRecords     = 16
 	readAheadBytes       = 32 << 20
+	// A log's last freshRecords may still be on their way down the feed.
+	freshRecords = 8
 )
 
 // A recordRead is a record on its way. Its fields are set when done is closed.
@@ -80,10 +84,34 @@ func (b builder) readRecord(ctx context.Context, index *wal.Index, read *recordR
 	if index.IsUnsettled(read.record.Nonce) {
 		fetch = b.readUnsettled
 	}
+	if b.isAheadOfFeed(index, read.record) {
+		fetch = b.fromBucketOr(fetch)
+	}
 	read.err = guard.Run(func() (err error) {
 		read.entries, err = read.record.Read(ctx, b.repo, fetch)
 		return err
 	})
+}
+
+// isAheadOfFeed is true of a fresh record that a large fleet's feed has yet to bring. Then the parent, or one
+// above it, has stalled, and asking it would only add to the wait. A small fleet's parent is the committer.
+func (b builder) isAheadOfFeed(index *wal.Index, record wal.RecordRef) bool {
+	if _, isHere := b.set.blocks.Recall(record.Link(b.repo)); isHere || b.isCold || record.Carried != nil || record.Size >= wal.MinStoredBytes {
+		return false
+	}
+	fresh := index.Tail[max(0, len(index.Tail)-freshRecords):]
+	return b.busy.Load() && b.set.hasManyReplicas(b.repo) && slices.ContainsFunc(fresh, func(r wal.RecordRef) bool { return r.Nonce == record.Nonce })
+}
+
+func (b builder) fromBucketOr(otherwise wal.ReadFile) wal.ReadFile {
+	return func(ctx context.Context, link bucket.Link) ([]byte, error) {
+		data, err := b.set.blocks.Read(ctx, link, blocks.Route{})
+		if err != nil {
+			return otherwise(ctx, link)
+		}
+		b.set.blocks.RememberOwn(link.Key, data)
+		return data, nil
+	}
 }
 
 // readUnsettled reads a record whose bytes were left out of an abridged head. While the whole index has them, it is not lost.

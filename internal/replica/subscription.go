@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,10 +13,9 @@ import (
 )
 
 const (
-	// feedFanout is how many children a replica feeds with records. With 400 replicas
-	// the tree has five levels below its root, which a record passes long before
-	// its swap lands. Each child costs its parent a write for each record.
-	feedFanout = 4
+	// A replica feeds minFanout children with records, or the square root of its zone's size. Each child costs its parent a write
+	// for each record. But a server that stalls holds up all below it, so a zone's tree has only two levels below its top.
+	minFanout = 4
 	// A parent may be off its place in the order by one part in parentSlack.
 	parentSlack = 4
 )
@@ -125,7 +125,7 @@ func findParent(peers Peers, zone []cluster.Member, repo wal.Repo, present clust
 	}
 	// Whenever a server comes or goes, all below it move by a place. A change of
 	// parent loses what is on its way, so one that is nearly right is kept.
-	place := (len(above) - 1) / feedFanout
+	place := (len(above) - 1) / max(minFanout, int(math.Ceil(math.Sqrt(float64(len(zone))))))
 	if i := slices.Index(above, present); i >= 0 && max(i-place, place-i) <= place/parentSlack {
 		place = i
 	}

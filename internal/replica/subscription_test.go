@@ -22,7 +22,7 @@ func TestParentThatIsNearlyRightIsKept(t *testing.T) {
 	for i := range 400 {
 		peers.ranked = append(peers.ranked, cluster.Member{Name: fmt.Sprint(i)})
 	}
-	for present, want := range map[string]string{"": "99", "90": "90", "24": "99"} {
+	for present, want := range map[string]string{"": "19", "17": "17", "4": "19"} {
 		if parent := findParent(peers, peers.ranked, "acme/app", cluster.Member{Name: present}); parent.Name != want {
 			t.Errorf("after %q the parent is %s, want %s", present, parent.Name, want)
 		}

@@ -12,13 +12,14 @@ import (
 var errNotInBucket = errors.New("the bucket does not show what a peer has committed: it was restored, or the peer uses another store")
 
 // ExpectVerdict says that an entry has left for another server, whose swaps take about swapTime. It times the read that
-// [Replica.Witness] will need. A quiet log's swap begins at once. A busy one's begins as its next record comes down the feed.
-func (r *Replica) ExpectVerdict(swapTime time.Duration) {
+// [Replica.Witness] will need. A quiet log's swap begins at once. A busy one's begins as the entry's record is sent down the feed.
+// The caller calls ended once the other has answered or failed.
+func (r *Replica) ExpectVerdict(entry wal.EntryID, swapTime time.Duration) (ended func()) {
 	if r.busy.Load() {
-		r.log.index.ExpectNextSwap(swapTime)
-	} else {
-		r.log.index.ExpectSwap(swapTime)
+		return r.log.index.ExpectSwapOf(entry.Nonce, swapTime)
 	}
+	r.log.index.ExpectSwap(swapTime)
+	return func() {}
 }
 
 // Busy reports whether the replica is following a stream of commits.

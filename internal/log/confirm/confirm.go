@@ -129,8 +129,10 @@ type Reader struct {
 	dated   commit.Head
 	datedAt time.Time
 	router  router
-	// lastRecord is the key of the last that was noted.
-	lastRecord string
+	// lastRecord is the key of the last that was noted, at lastRecordAt. They have lately come recordGap apart.
+	lastRecord   string
+	lastRecordAt time.Time
+	recordGap    time.Duration
 	ownReading
 }
 
@@ -333,11 +335,11 @@ func (r *Reader) send(read *Read) {
 		condition = commit.Head{Index: known.Index}
 		r.datedAt = time.Now()
 	}
-	hedge := bucket.HedgeIf(r.router.mayHedge())
+	hedge := bucket.HedgeIf(r.router.mayHedge(r.pace.perSecond >= steadyReads))
 	via, shared := r.router.choose(read.hops)
 	mayCall := read.hops != 0
 	// If the head has the last record that was sent here, the index is unchanged, or has a record that was not sent.
-	fed := known.Known() && !known.Index.Carries(r.repo, r.lastRecord)
+	fed := known.Known() && !known.Index.Carries(r.repo, r.lastRecord) && !r.feedIsLateLocked()
 	var own *ownRead
 	if !shared {
 		own = r.takeOwnLocked(read)
@@ -381,6 +383,11 @@ func (r *Reader) send(read *Read) {
 	}
 	r.answer(read, known, head, time.Since(sent), err)
 	r.answerOwn(own, head, err)
+}
+
+// feedIsLateLocked reports whether the index may by now have a record that was not sent here. Its header alone would then cost a second read.
+func (r *Reader) feedIsLateLocked() bool {
+	return r.recordGap > 0 && time.Since(r.lastRecordAt) > r.recordGap*5/4
 }
 
 // isBehind takes the answer to a read that was sent when known was the latest head.

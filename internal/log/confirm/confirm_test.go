@@ -394,3 +394,25 @@ func TestSharesAddUpToTheDirectReads(t *testing.T) {
 		}
 	})
 }
+
+func TestServerOfALargeFleetReadsForItselfInAClumpButNotForLong(t *testing.T) {
+	inWorld(t, 400, func(w *world) {
+		const clump, seconds, share = 12, 10, DefaultDirectReads / 400
+		s := w.servers[300]
+		s.service.config.DirectReads = DefaultDirectReads
+		s.readTime.Store(int64(10 * time.Millisecond))
+		for range clump {
+			s.sees(0)
+		}
+		if reads := s.reads.Load(); reads != clump {
+			t.Errorf("it has made %d of %d reads itself, want all", reads, clump)
+		}
+		for range seconds * clump {
+			time.Sleep(time.Second/clump - 10*time.Millisecond)
+			s.sees(0)
+		}
+		if reads := s.reads.Load(); reads > seconds*share+maxSavedReads {
+			t.Errorf("it has made %d reads in %d s, with a share of %d", reads, seconds, share)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package confirm
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -17,6 +18,11 @@ const (
 	maxOwnAge = 100 * time.Millisecond
 	// A log's pace is measured over paceTime.
 	paceTime = 500 * time.Millisecond
+	// With over maxSought entries under way, every record is taken to have one.
+	maxSought = 4
+	// A feed's lag is a mean of about lagSamples, and the gap between its records of gapSamples.
+	lagSamples = 4
+	gapSamples = 16
 )
 
 // ownReading is a Reader's state for the reads that no peer may make.
@@ -29,8 +35,10 @@ type ownReading struct {
 	pace                  pace
 	// lastExpected is when this server last expected a swap of its own entries, and timed when it last sent a read for one.
 	lastExpected, timed time.Time
-	// nextSwapTime is zero unless the next record should have an entry of this server.
-	nextSwapTime time.Duration
+	// expected has the entries of this server that are under way, each with the time at which its record came, or zero.
+	expected map[wal.Nonce]time.Time
+	// A swap takes swapTime, of which feedLag has passed when its record comes.
+	swapTime, feedLag time.Duration
 }
 
 // An ownRead is a read that no peer may make, or answer for by a later one.
@@ -63,22 +71,47 @@ func (r *Reader) ExpectSwap(after time.Duration) {
 	r.expectSwapLocked(after)
 }
 
-// ExpectNextSwap is ExpectSwap for the one that begins with the next call of [Reader.NoteRecord].
-func (r *Reader) ExpectNextSwap(takes time.Duration) {
+// ExpectSwapOf is ExpectSwap for the swap whose record has an entry. The caller calls ended when it has heard of that swap's end, or given up.
+func (r *Reader) ExpectSwapOf(entry wal.Nonce, takes time.Duration) (ended func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.nextSwapTime = takes
+	r.swapTime = takes
+	if r.expected == nil {
+		r.expected = map[wal.Nonce]time.Time{}
+	}
+	r.expected[entry] = time.Time{}
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if seen := r.expected[entry]; !seen.IsZero() {
+			r.feedLag += (min(max(takes-time.Since(seen), 0), takes/2) - r.feedLag) / lagSamples
+		} else if len(r.expected) <= maxSought && r.feedIsLateLocked() {
+			r.expectSwapLocked(time.Microsecond) // The read then runs beside those of the records that are missing.
+		}
+		delete(r.expected, entry)
+	}
 }
 
 // NoteRecord is told of each record that this server is sent on its way to the bucket.
-func (r *Reader) NoteRecord(key string) {
+func (r *Reader) NoteRecord(key string, data []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lastRecord = key
-	if r.nextSwapTime > 0 {
-		r.expectSwapLocked(r.nextSwapTime)
+	if gap := time.Since(r.lastRecordAt); gap < paceTime {
+		r.recordGap += (gap - r.recordGap) / gapSamples
 	}
-	r.nextSwapTime = 0
+	r.lastRecord, r.lastRecordAt = key, time.Now()
+	hasOurs := len(r.expected) > maxSought
+	for entry, seen := range r.expected {
+		if len(r.expected) > maxSought {
+			break
+		}
+		if seen.IsZero() && bytes.Contains(data, entry[:]) {
+			r.expected[entry], hasOurs = time.Now(), true
+		}
+	}
+	if hasOurs {
+		r.expectSwapLocked(r.swapTime - min(r.feedLag, r.swapTime/2))
+	}
 }
 
 func (r *Reader) expectSwapLocked(after time.Duration) {

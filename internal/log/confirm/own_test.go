@@ -227,3 +227,34 @@ func TestHearsayOfALostVersionIsPutToTheCommitter(t *testing.T) {
 		}
 	})
 }
+
+// The first record was on its way down the feed when the entry left, and each is so late that a read which allowed for no lag would be too.
+func TestReadIsTimedForTheSwapThatHasTheEntry(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		const readTime, swapTime, lag = 10 * time.Millisecond, 40 * time.Millisecond, 8 * time.Millisecond
+		s := w.servers[0]
+		s.readTime.Store(int64(readTime))
+		s.sees(0)
+		var waited time.Duration
+		for swaps := uint64(1); swaps <= 3*lagSamples; swaps++ {
+			time.Sleep(time.Second)
+			s.reads.Store(0)
+			entry, sent := wal.NewNonce(), time.Now()
+			ended := s.ExpectSwapOf(entry, swapTime)
+			s.NoteRecord("earlier", []byte("others' entries"))
+			time.Sleep(swapTime)
+			s.NoteRecord("ours", entry[:])
+			time.AfterFunc(swapTime/2-lag, func() { w.swap() })
+			time.Sleep(swapTime - lag)
+			ended()
+			answered := time.Now()
+			if _, err := s.OwnHead(w.t.Context(), sent, func(h commit.Head) bool { return h.Index.Swaps == swaps }); err != nil {
+				t.Fatal(err)
+			}
+			waited = time.Since(answered)
+		}
+		if waited > 0 || s.reads.Load() != 1 {
+			t.Errorf("it waited for %v after the answer, and read %d times; want no wait, and one read", waited, s.reads.Load())
+		}
+	})
+}
