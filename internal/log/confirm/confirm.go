@@ -343,6 +343,8 @@ func (r *Reader) send(read *Read) {
 	var own *ownRead
 	if !shared {
 		own = r.takeOwnLocked(read)
+	} else if read.hops == maxHops {
+		defer r.overtakeLocked(read)()
 	}
 	r.mu.Unlock()
 

@@ -395,24 +395,21 @@ func TestSharesAddUpToTheDirectReads(t *testing.T) {
 	})
 }
 
-func TestServerOfALargeFleetReadsForItselfInAClumpButNotForLong(t *testing.T) {
-	inWorld(t, 400, func(w *world) {
-		const clump, seconds, share = 12, 10, DefaultDirectReads / 400
-		s := w.servers[300]
-		s.service.config.DirectReads = DefaultDirectReads
-		s.readTime.Store(int64(10 * time.Millisecond))
-		for range clump {
+func TestServerJustBeyondItsShareDoesNotWaitForAPeerThatStalls(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		const share, readTime = 7, 10 * time.Millisecond
+		s, peer := w.servers[0], w.servers[1]
+		s.service.config.DirectReads = 2 * share
+		s.readTime.Store(int64(readTime))
+		peer.readTime.Store(int64(time.Second))
+		for range share {
 			s.sees(0)
 		}
-		if reads := s.reads.Load(); reads != clump {
-			t.Errorf("it has made %d of %d reads itself, want all", reads, clump)
-		}
-		for range seconds * clump {
-			time.Sleep(time.Second/clump - 10*time.Millisecond)
-			s.sees(0)
-		}
-		if reads := s.reads.Load(); reads > seconds*share+maxSavedReads {
-			t.Errorf("it has made %d reads in %d s, with a share of %d", reads, seconds, share)
+		w.swap()
+		begun := time.Now()
+		s.sees(1)
+		if took := time.Since(begun); took > 2*readTime+detourTime || peer.calls.Load() != 1 {
+			t.Errorf("a read took %v, after %d calls; want one call, and then a read", took, peer.calls.Load())
 		}
 	})
 }

@@ -40,10 +40,10 @@ const (
 	leaderPatience = time.Second
 	// A share is spent in so many parts of a second. Otherwise a fleet that wakes at once would queue for half a second.
 	shareParts = 5
-	// But a server of a large fleet gets its few requests in clumps, and the clumps of hundreds even out. So it may save up
-	// what it leaves of savedSeconds, but no more than maxSavedReads, which is those of three pushes and their fetches.
-	savedSeconds  = 2
-	maxSavedReads = 15
+	// But a server of a large fleet gets its few requests in clumps, and may make the loopReads of two pushes and a fetch together.
+	loopReads = 8
+	// A read through two peers takes up to detourTime longer than one's own, if neither has stalled.
+	detourTime = 15 * time.Millisecond
 	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
@@ -57,8 +57,6 @@ type router struct {
 	// all is the reads of the last second, and direct those that came out of this server's share.
 	all, direct window
 	lastDirect  time.Time
-	// spent is how far the reads that came out of the share were ahead of it, as of lastDirect.
-	spent float64
 	// readTime is how long this server's latest read took, by a peer or not.
 	readTime time.Duration
 	// shunned has the time at which each peer failed to answer.
@@ -93,29 +91,19 @@ func (w *window) inLastPart() int {
 }
 
 // partOf returns how much of a share may be spent in one of shareParts.
-func partOf(share int) int { return (share + shareParts - 1) / shareParts }
+func partOf(share int) int { return max((share+shareParts-1)/shareParts, loopReads) }
 
 // withinShare reports whether the next read may come out of this server's share. One that
 // needs twice its share hardly uses it: most of its reads go to a peer in any case.
 func (r *router) withinShare() bool {
 	share := r.share()
 	isLeft := r.direct.count() < share && r.direct.inLastPart() < partOf(share)
-	return (isLeft || r.hasSaved(1)) && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
-}
-
-func (r *router) stillSpent() float64 {
-	return max(0, r.spent-float64(r.share())*time.Since(r.lastDirect).Seconds())
-}
-
-// hasSaved reports whether so many reads are saved up.
-func (r *router) hasSaved(reads float64) bool {
-	return r.stillSpent()+reads <= float64(min(savedSeconds*r.share(), maxSavedReads))
+	return isLeft && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
 }
 
 // gap returns the least time between the last read and one that may pass through so many peers.
 func (r *router) gap(hops, inFlight int) time.Duration {
-	hasPlenty := r.hasSaved(maxSavedReads/4) || r.direct.inLastPart() < partOf(r.share())*3/4 // A server of a small fleet then lasts through a burst.
-	if hops == maxHops && inFlight < eagerReads && r.withinShare() && hasPlenty {
+	if hops == maxHops && inFlight < eagerReads && r.withinShare() && r.direct.inLastPart() < partOf(r.share())*3/4 { // A server of a small fleet then lasts through a burst.
 		return shortGap
 	}
 	rank := r.config.Peers.Rank(string(r.repo))
@@ -141,12 +129,11 @@ func (r *router) share() int {
 	return share
 }
 
-// mayHedge is true of an index that is read steadily, here or by a large fleet, with room in the share for the twins.
+// mayHedge is true of an index that is read steadily, or whose log is busy, with room in the share for the twins.
 // On a busier server the next read soon answers for a slow one.
 func (r *router) mayHedge(isBusy bool) bool {
 	count := r.all.count()
-	isSteady := count >= steadyReads || (isBusy && r.hasSaved(2))
-	return isSteady && count < r.share()*7/8
+	return (count >= steadyReads || isBusy) && count < r.share()*7/8
 }
 
 // choose returns the route for a read that may pass through so many peers. It reports false
@@ -158,7 +145,7 @@ func (r *router) choose(hops int) (route, bool) {
 	defer r.all.add()
 	if r.withinShare() {
 		r.direct.add()
-		r.spent, r.lastDirect = r.stillSpent()+1, time.Now()
+		r.lastDirect = time.Now()
 		return route{}, false
 	}
 	rank := r.config.Peers.Rank(string(r.repo))
@@ -198,6 +185,21 @@ type reply struct {
 	Head []byte `cbor:"1,keyasint"`
 	// Modified is in seconds, or zero if the peer does not know it.
 	Modified int64 `cbor:"2,keyasint"`
+}
+
+// overtakeLocked sends a read of this server's own if one through peers is overdue, so that a peer's stall is not its too.
+// A server that needs twice its share only waits: many would turn to the bucket together.
+func (r *Reader) overtakeLocked(read *Read) (stop func() bool) {
+	if r.lastAnswer.took == 0 || r.router.all.count()/2 >= r.router.share() {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(r.lastAnswer.took+detourTime, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if !read.Done() && r.lastToBucket.Before(read.sentAt) && time.Since(r.lastOwn) >= r.router.ownGap() {
+			r.nextWithinLocked(outsideShare)
+		}
+	}).Stop
 }
 
 // ask is [commit.ReadHead] by way of a peer.
