@@ -162,7 +162,7 @@ func (s *Store) Warm(ctx context.Context, f *File, start, end int64) error {
 			missing = append(missing, i)
 		}
 	}
-	if err := f.load(ctx, first, stop, forLater, toCopy, nil); err != nil {
+	if err := f.load(ctx, first, stop, forCopy, toCopy, nil); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(missing, func(i int) bool { return !f.local.AllOnDisk(i, i+1) }) {
@@ -390,6 +390,9 @@ func (f *File) load(ctx context.Context, first, stop int, l lane, n need, use fu
 	if use == nil {
 		use = func(int, []byte) bool { return true }
 	}
+	if l == forRequest && int64(stop-first)*f.blockBytes > maxUrgentBytes {
+		l = forBulk
+	}
 	width := maxStripes
 	if f.isThrottled() {
 		width = 1 // Each read then brings the next stripes too.
@@ -434,14 +437,14 @@ func (f *File) isHere(i int, n need) bool {
 // fetchFrom is [Store.fly] for block first, and those after it that are missing too.
 // WasHere says that the cache had the first, and yet could not supply it.
 func (f *File) fetchFrom(ctx context.Context, turn *bucket.Turn, first, stop int, l lane, wasHere bool) (*flight, error) {
-	if l <= forLater && f.isThrottled() {
+	if l != forGroup && l != forZone && f.isThrottled() {
 		stop = max(stop, f.longReadEnd(first))
 	}
 	var ids []chunkID
 	for i := first; i == first || (i < stop && !f.isHere(i, toCopy)); i++ {
 		ids = append(ids, chunkID{key: f.link.Key, offset: f.link.Offset + int64(i)*f.blockBytes})
 	}
-	return f.store.fly(ctx, l, f.link.Slice(first, first+len(ids)).Size, ids, func(ctx context.Context, count int) ([]byte, error) {
+	return f.store.fly(ctx, l, f.link.Slice(first, first+len(ids)).Size, ids, func(ctx context.Context, own *flight, count int) ([]byte, error) {
 		if !wasHere && f.local.Has(f.base+first) {
 			return nil, nil // It came while this read waited for room.
 		}
@@ -451,7 +454,7 @@ func (f *File) fetchFrom(ctx context.Context, turn *bucket.Turn, first, stop int
 			}
 		}
 		piece := f.link.Slice(first, first+count)
-		data, err := f.store.fetch(ctx, turn, call{Piece: piece, File: f.whole, BlockBytes: f.blockBytes}, l, Route{Shared: f.shared()})
+		data, err := f.store.fetch(ctx, turn, own, call{Piece: piece, File: f.whole, BlockBytes: f.blockBytes}, l, Route{Shared: f.shared()})
 		f.store.inBlocks.Add(float64(len(data)))
 		for i := 0; err == nil && i < count; i++ {
 			start, end := piece.Chunk(i)

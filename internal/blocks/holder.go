@@ -42,6 +42,6 @@ func (s *Store) Ask(ctx context.Context, link bucket.Link, writer cluster.Member
 	if err != nil || link.Check(data) != nil {
 		return nil, false
 	}
-	s.fromPeers.Add(float64(len(data)))
+	s.countFetched(link.Key, forRequest, fromPeer, len(data))
 	return data, true
 }

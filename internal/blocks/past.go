@@ -35,12 +35,10 @@ func (s *Store) readPast(ctx context.Context, piece bucket.Link, dst []byte) err
 			return nil, err
 		}
 		defer leave()
-		return nil, turn.ReadAt(cost.With(ctx, cost.Free{}), dst, piece.Offset)
+		return nil, s.readBucket(cost.With(ctx, cost.Free{}), turn, piece, forPassing, dst)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		s.inBlocks.Add(float64(len(dst)))
 	}
-	s.fromBucket.Add(float64(len(dst)))
-	s.inBlocks.Add(float64(len(dst)))
-	return piece.Check(dst)
+	return err
 }

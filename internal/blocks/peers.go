@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,8 +35,9 @@ const (
 )
 
 var (
-	errNotHere = errors.New("not here")
-	errTooSlow = errors.New("the peer is too slow")
+	errNotHere   = errors.New("not here")
+	errOvertaken = errors.New("the bucket was quicker")
+	errTooSlow   = errors.New("the peer is too slow")
 )
 
 // Peers is what a Store needs of a [cluster.Cluster].
@@ -56,17 +58,29 @@ type call struct {
 	Lane lane `cbor:"4,keyasint,omitempty"`
 }
 
+// A question is a call, and whom it is for.
+type question struct {
+	call
+	peer     cluster.Member
+	patience time.Duration
+	// resume is for when no more such peers are asked for a while.
+	resume *atomic.Int64
+}
+
+// choosePeer reports whether anyone should be asked before the bucket.
+func (s *Store) choosePeer(c call, l lane, via Route) (question, bool) {
+	q := question{c, via.Holder, holderPatience + time.Duration(c.Piece.Size)*ownerPatience/bucket.ChunkBytes, &s.holdersResume}
+	if q.peer.Name == "" && via.Shared && l != forZone {
+		q.peer, q.Lane = s.nextOwner(c, l)
+		q.patience = ownerPatience * time.Duration(forZone+1-q.Lane)
+		q.resume = &s.ownersResume
+	}
+	isOther := q.peer.Name != "" && q.peer != s.config.Peers.Self()
+	return q, isOther && time.Now().UnixNano() >= q.resume.Load() && !s.config.Watchdog.Late(q.peer)
+}
+
 // askPeer reports whether a peer has filled dst with the right bytes.
-func (s *Store) askPeer(ctx context.Context, c call, l lane, via Route, dst []byte) bool {
-	peer, patience, resume := via.Holder, holderPatience+time.Duration(len(dst))*ownerPatience/bucket.ChunkBytes, &s.holdersResume
-	if peer.Name == "" && via.Shared && l != forZone {
-		peer, c.Lane = s.nextOwner(c, l)
-		patience = ownerPatience * time.Duration(lanes-c.Lane)
-		resume = &s.ownersResume
-	}
-	if peer.Name == "" || peer == s.config.Peers.Self() || time.Now().UnixNano() < resume.Load() || s.config.Watchdog.Late(peer) {
-		return false
-	}
+func (s *Store) askPeer(ctx context.Context, q question, l lane, dst []byte) bool {
 	defer phase.Begin(ctx, phase.OnPeersFile).End()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -75,18 +89,24 @@ func (s *Store) askPeer(ctx context.Context, c call, l lane, via Route, dst []by
 	if l == forLog {
 		allow = s.config.Watchdog.Extend // Every push waits for it, and an owner that has lost the store still answers pings.
 	}
-	defer time.AfterFunc(allow(patience), giveUp).Stop()
-	defer s.config.Watchdog.Watch(peer, giveUp)()
+	defer time.AfterFunc(allow(q.patience), giveUp).Stop()
+	defer s.config.Watchdog.Watch(q.peer, giveUp)()
 
-	err := s.call(ctx, peer, c, dst)
-	if err != nil && errors.Is(context.Cause(ctx), errTooSlow) {
-		resume.Store(time.Now().Add(backOffTime).UnixNano())
-		if c.Lane != forLog {
-			s.slowOwners.Store(peer.Name, time.Now())
-		}
-		s.spawn(func() { s.config.Watchdog.Alive(peer) }) // A paused one leaves the ranking.
+	err := s.call(ctx, q.peer, q.call, dst)
+	if err == nil {
+		return q.Piece.Check(dst) == nil
 	}
-	return err == nil && c.Piece.Check(dst) == nil
+	cause := context.Cause(ctx)
+	if errors.Is(cause, errTooSlow) {
+		q.resume.Store(time.Now().Add(backOffTime).UnixNano())
+		if q.Lane != forLog {
+			s.slowOwners.Store(q.peer.Name, time.Now())
+		}
+	}
+	if errors.Is(cause, errTooSlow) || errors.Is(cause, errOvertaken) {
+		s.spawn(func() { s.config.Watchdog.Alive(q.peer) }) // A paused one leaves the ranking.
+	}
+	return false
 }
 
 // asksOwners reports whether a shared block may be asked of a peer.

@@ -46,6 +46,7 @@ func TestBytesComeFromTheBucketIfTheOwnerFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 2, func(t *testing.T, _ *world, s *server) {
 				s.answer = answer
+				s.spendAllowance()
 				s.readsWithin(t, 6*time.Second, s.putForPeer(bucket.ChunkBytes+1))
 			})
 		})
@@ -78,6 +79,7 @@ func TestRequestWaitsForAStuckPeerOnlyOnceEvenAmongManyServers(t *testing.T) {
 func TestRequestDoesNotWaitForAPeerThatIsCutOff(t *testing.T) {
 	inWorld(t, 2, func(t *testing.T, _ *world, s *server) {
 		s.cutOff, s.answer = true, stuck
+		s.spendAllowance()
 		s.readsWithin(t, ownerPatience/2, s.putForPeer(2*bucket.ChunkBytes))
 	})
 }
@@ -85,6 +87,7 @@ func TestRequestDoesNotWaitForAPeerThatIsCutOff(t *testing.T) {
 func TestColdServerWaitsForAStuckPeerOnlyOnce(t *testing.T) {
 	inWorld(t, 2, func(t *testing.T, _ *world, s *server) {
 		s.answer = stuck
+		s.spendAllowance()
 		for _, f := range []stored{s.putForPeer(10), s.putForPeer(10), s.putForPeer(bucket.ChunkBytes + 1)} {
 			s.readsWithin(t, time.Minute, f)
 			if s.calls.Load() != 1 {
@@ -100,6 +103,7 @@ func TestLogDoesNotWaitLongForAStuckOwnerThoughAllPeersAreSlow(t *testing.T) {
 	var took time.Duration
 	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
 		s.view, s.answer, s.pingTime = named(18), stuck, 700*time.Millisecond
+		s.spendAllowance()
 		for _, peer := range s.view[1:5] {
 			s.config.Watchdog.Alive(peer)
 			time.Sleep(time.Second)
@@ -261,6 +265,7 @@ func TestOneSlowPeerSparesARequestTheOthers(t *testing.T) {
 	for _, via := range []Route{{Shared: true}, {Holder: cluster.Member{Name: "s1"}}} {
 		inWorld(t, 1, func(t *testing.T, _ *world, s *server) {
 			s.view, s.answer = named(400), stuck
+			s.spendAllowance()
 			for want, pause := range []time.Duration{0, backOffTime} {
 				time.Sleep(pause)
 				for range 5 {
@@ -304,6 +309,7 @@ func TestGroupOutlastsAStuckOwner(t *testing.T) {
 		var reads atomic.Int64
 		for _, other := range w.servers {
 			if other != owner {
+				other.spendAllowance()
 				f := other.slow().open(file)
 				group.Go(func() {
 					must(0, f.read(t.Context(), 0, 1))
@@ -338,6 +344,7 @@ func TestHolderHasLongerForALargerFile(t *testing.T) {
 func TestHolderThatIsCutOffLeavesTheRanking(t *testing.T) {
 	inWorld(t, 2, func(t *testing.T, w *world, s *server) {
 		s.cutOff, s.answer = true, stuck
+		s.spendAllowance()
 		must(s.Read(t.Context(), w.put(10, blockBytes).link, Route{Holder: w.members[1]}))
 		time.Sleep(time.Second)
 		if s.suspected.Load() == 0 {

@@ -21,9 +21,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
@@ -59,7 +59,11 @@ const (
 	forPassing             // blocks that are sent on, and not kept
 	forGroup               // a peer's call, which may be passed on to the owner
 	forZone                // a peer's call to the owner
+	forBulk                // many blocks for which a request is waiting
+	forCopy                // blocks of a copy, which nobody has asked for
 	lanes
+	// forOverdue has no room of its own: it is a second read of what a peer has not sent.
+	forOverdue = lanes
 )
 
 // Config is what a Store depends on. All but Metrics is required.
@@ -88,8 +92,10 @@ type Store struct {
 	// served has a value after a call from a peer.
 	served chan struct{}
 
-	limits    [lanes]*semaphore.Weighted
-	laneBytes int64
+	limits, doors [lanes]*semaphore.Weighted
+	laneBytes     int64
+	congestion    congestion
+	hedges        *rate.Limiter
 	// warmingResumes belongs to whoever has warming.
 	warming        *semaphore.Weighted
 	warmingResumes time.Time
@@ -98,7 +104,7 @@ type Store struct {
 	// slowOwners has the time at which each last was too slow, by name.
 	slowOwners sync.Map
 
-	fromPeers, fromBucket, inBlocks, repairs prometheus.Counter
+	metrics
 
 	mu      sync.Mutex
 	flights map[chunkID]*flight
@@ -107,21 +113,15 @@ type Store struct {
 
 // New returns a Store that works until ctx ends, and answers its peers' calls.
 func New(ctx context.Context, config Config) *Store {
-	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1)}
+	s := &Store{config: config, ctx: ctx, flights: map[chunkID]*flight{}, warming: semaphore.NewWeighted(1), metrics: newMetrics(config.Metrics)}
+	s.hedges = rate.NewLimiter(hedgedBytesPerSecond, maxSavedHedgedBytes)
 	s.served = make(chan struct{}, 1)
 	s.recent.limitBytes = int(max(config.MemoryBytes/2, 2*MaxRecentFileBytes))
-	s.laneBytes = min(max(config.MemoryBytes/int64(lanes), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
+	s.laneBytes = min(max(config.MemoryBytes/int64(forCopy), bucket.ChunkBytes), 2*maxStripes*stripeBytes)
 	for i := range s.limits {
 		s.limits[i] = semaphore.NewWeighted(s.laneBytes)
+		s.doors[i] = semaphore.NewWeighted(1)
 	}
-	with := promauto.With(config.Metrics)
-	fetched := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "kedge_replica_fetched_bytes_total", Help: "Stored bytes that this server had to ask for, by source.",
-	}, []string{"source"})
-	s.fromPeers = fetched.WithLabelValues("peer")
-	s.fromBucket = fetched.WithLabelValues("bucket")
-	s.inBlocks = with.NewCounter(prometheus.CounterOpts{Name: "kedge_replica_range_read_bytes_total", Help: "Those of them that were blocks of large files."})
-	s.repairs = with.NewCounter(prometheus.CounterOpts{Name: "kedge_replica_repairs_total", Help: "Local files found to be damaged."})
 	config.Peers.HandleStream(blocksCall, s.serve)
 	return s
 }
@@ -205,8 +205,8 @@ func (s *Store) readPiece(ctx context.Context, piece bucket.Link, l lane, via Ro
 		}
 		id := chunkID{key: piece.Key, offset: piece.Offset, wholeBytes: piece.Size}
 		f, err := s.pace(ctx, piece.Key, func(turn *bucket.Turn) (*flight, error) {
-			return s.fly(ctx, l, piece.Size, []chunkID{id}, func(ctx context.Context, _ int) ([]byte, error) {
-				data, err := s.fetch(ctx, turn, call{Piece: piece}, l, via)
+			return s.fly(ctx, l, piece.Size, []chunkID{id}, func(ctx context.Context, f *flight, _ int) ([]byte, error) {
+				data, err := s.fetch(ctx, turn, f, call{Piece: piece}, l, via)
 				if err == nil && (via.Shared || via.Holder.Name != "") {
 					s.recent.putOwn(piece.Name(), data) // A feed that brings it later must still pass it on.
 				}
@@ -234,19 +234,31 @@ func (s *Store) pace(ctx context.Context, key string, try func(*bucket.Turn) (*f
 }
 
 // fetch is the one function that reads stored bytes from outside this server.
-func (s *Store) fetch(ctx context.Context, turn *bucket.Turn, c call, l lane, via Route) ([]byte, error) {
+func (s *Store) fetch(ctx context.Context, turn *bucket.Turn, f *flight, c call, l lane, via Route) ([]byte, error) {
 	data := make([]byte, c.Piece.Size)
-	if s.askPeer(ctx, c, l, via, data) {
-		s.fromPeers.Add(float64(len(data)))
-		return data, nil
+	if to, ok := s.choosePeer(c, l, via); ok {
+		asking, stopAsking := context.WithCancelCause(ctx)
+		defer stopAsking(nil)
+		finish := s.hedge(ctx, turn, c.Piece, f, func() { stopAsking(errOvertaken) })
+		answered := s.askPeer(asking, to, l, data)
+		if hedged := finish(!answered); hedged != nil {
+			return hedged, nil
+		}
+		if answered {
+			s.countFetched(c.Piece.Key, l, fromPeer, len(data))
+			return data, nil
+		}
 	}
 	defer phase.Begin(ctx, phase.OnBucketsFile).End()
-	hedge := bucket.HedgeIf(via.Shared && l != forLater)
-	if err := turn.ReadAt(ctx, data, c.Piece.Offset, hedge); err != nil {
-		return nil, err
+	return data, s.readBucket(ctx, turn, c.Piece, l, data, bucket.HedgeIf(via.Shared && l != forLater && l != forCopy))
+}
+
+func (s *Store) readBucket(ctx context.Context, turn *bucket.Turn, piece bucket.Link, l lane, dst []byte, opts ...bucket.Option) error {
+	if err := turn.ReadAt(ctx, dst, piece.Offset, opts...); err != nil {
+		return err
 	}
-	s.fromBucket.Add(float64(len(data)))
-	return data, c.Piece.Check(data)
+	s.countFetched(piece.Key, l, fromBucket, len(dst))
+	return piece.Check(dst)
 }
 
 // stripeBytes returns the most that is read at once.
@@ -290,6 +302,8 @@ type flight struct {
 	err    error
 	// abandoned says that the error was its own caller's.
 	abandoned bool
+	// urgent may be set at any time. It says that someone is waiting for whom the bucket is worth a second read.
+	urgent atomic.Bool
 }
 
 func (f *flight) bytes() []byte {
@@ -302,7 +316,7 @@ func (f *flight) bytes() []byte {
 // fly returns a finished flight that has the first of some chunks, or nil if the caller should look again.
 // If none is on its way, it waits for room in a lane and then calls read, for as many of the chunks as
 // nobody else is reading. So nobody waits for a read that is still queued in a slower lane.
-func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, read func(ctx context.Context, count int) ([]byte, error)) (*flight, error) {
+func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, read func(ctx context.Context, f *flight, count int) ([]byte, error)) (*flight, error) {
 	if err := cmp.Or(context.Cause(ctx), s.ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -310,6 +324,7 @@ func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, rea
 	defer done()
 	defer context.AfterFunc(s.ctx, done)()
 
+	urgent := isUrgent(ctx, ids[0].key, l)
 	s.mu.Lock()
 	f := s.flights[ids[0]]
 	s.mu.Unlock()
@@ -320,15 +335,21 @@ func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, rea
 		}
 		var claimed []chunkID
 		if f, claimed = s.claim(ids); len(claimed) > 0 {
+			f.urgent.CompareAndSwap(false, urgent)
+			begun := time.Now()
 			f.err = guard.Run(func() (err error) { // The lane is every repository's, so it must be left.
-				f.data, err = read(cost.With(ctx, cost.Free{}), len(claimed))
+				f.data, err = read(cost.With(ctx, cost.Free{}), f, len(claimed))
 				return err
 			})
 			f.abandoned = f.err != nil && ctx.Err() != nil
 			s.land(f, claimed)
+			if f.data != nil && s.yields(l) {
+				s.congestion.note(begun, s.overdueTime(0))
+			}
 		}
 		leave()
 	}
+	f.urgent.CompareAndSwap(false, urgent)
 	select {
 	case <-f.done:
 	case <-ctx.Done():
@@ -347,8 +368,7 @@ func (s *Store) awaitRoom(ctx context.Context, l lane, bytes int64) (leave func(
 		return nil, err
 	}
 	// Even a tiny read takes a connection.
-	bytes = min(max(bytes, bucket.BlockBytes), s.laneBytes)
-	if s.limits[l].Acquire(ctx, bytes) != nil {
+	if bytes, err = s.acquire(ctx, l, max(bytes, bucket.BlockBytes)); err != nil {
 		endTurn()
 		return nil, context.Cause(ctx)
 	}

@@ -299,12 +299,17 @@ func (m *Monitor) SinceOutage() time.Duration {
 	return time.Since(m.lastOutage)
 }
 
-// SlowRead returns how long a small read takes, or zero unless that is long.
-func (m *Monitor) SlowRead() time.Duration {
+// UsualRead returns how long a small read takes, or zero until several have been timed.
+func (m *Monitor) UsualRead() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if least := slices.Min(m.readTimes[:]); least >= slowRead {
-		return least
+	return slices.Min(m.readTimes[:])
+}
+
+// SlowRead is UsualRead, or zero unless that is long.
+func (m *Monitor) SlowRead() time.Duration {
+	if usual := m.UsualRead(); usual >= slowRead {
+		return usual
 	}
 	return 0
 }

@@ -33,10 +33,9 @@ type Files struct {
 	// tasks is stopped when the replica is dropped.
 	tasks *tasks.Group
 	// busy says that other servers are reading the same files at about the same time.
-	busy atomic.Bool
-	// readsSparsely reports whether a reader of one object from a pack is unlikely to want the others.
-	readsSparsely func() bool
-	hasSegments   atomic.Bool
+	busy        atomic.Bool
+	demand      demand
+	hasSegments atomic.Bool
 	// scans counts the snapshots that have had [Snapshot.NoteScan].
 	scans atomic.Int32
 	// readsWholeTables says that a table which was read on demand has failed.

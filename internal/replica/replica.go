@@ -25,7 +25,6 @@ func newReplica(s *Set, repo wal.Repo) *Replica {
 	files := &Files{set: s, repo: repo, tasks: tasks.New(s.ctx, &s.work)}
 	log := newFollower(files)
 	w := &warmer{Files: files, log: log}
-	files.readsSparsely = func() bool { return files.hasSegments.Load() && !w.isInDemand() }
 	return &Replica{Files: files, log: log, answers: &answers{repo: repo, marks: s.marks}, warmer: w}
 }
 

@@ -308,7 +308,7 @@ func (p *storedPack) prefetch() {
 		return
 	}
 	isSmall := p.isYoung() && !p.LargeBlobs
-	if isSmall && p.Sealing == nil && p.files.readsSparsely() {
+	if isSmall && p.isReadSparsely() {
 		return
 	}
 	if !p.prefetched.Swap(true) && isSmall {
@@ -318,6 +318,14 @@ func (p *storedPack) prefetch() {
 		}
 		p.head.PrefetchAll(gap, func() bool { return !p.unlisted.Load() })
 	}
+}
+
+// isReadSparsely reports whether a reader of one object from the pack is unlikely to want the others.
+func (p *storedPack) isReadSparsely() bool {
+	if p.Sealing == nil && p.files.hasSegments.Load() && !p.files.demand.isLasting() {
+		return true
+	}
+	return !p.isModestPush() && p.files.isOneOfMany()
 }
 
 // read tries an operation on a range until it succeeds, or it is known why it will not.

@@ -14,10 +14,7 @@ import (
 // A replica that is in demand builds a whole copy of its packs, in the background. Requests pay for that step by step,
 // so no client can have a server read much more than it could by asking for objects, and the work ends when they do.
 const (
-	// A replica is in demand after demandRequests, with no gap as long as demandGap.
-	demandRequests = 32
-	demandGap      = time.Minute
-	// Each further request earns a step of warmStepBytes. Up to maxWarmSteps are saved.
+	// Each such request earns a step of warmStepBytes. Up to maxWarmSteps are saved.
 	warmStepBytes = 2 << 20
 	maxWarmSteps  = 256
 	// Most of a busy repository's small packs are replaced within seconds, so they are left for settleTime.
@@ -30,15 +27,13 @@ const (
 	youngShare = 4
 )
 
-// A warmer counts a replica's requests, and takes the steps that they earn.
+// A warmer takes the steps that a replica's requests earn.
 type warmer struct {
 	*Files
 	log *follower
 
-	mu       sync.Mutex
-	requests int
-	last     time.Time
-	steps    int
+	mu    sync.Mutex
+	steps int
 	// warming says that steps are being taken.
 	warming bool
 }
@@ -46,26 +41,16 @@ type warmer struct {
 // NoteDemand counts a client's request for refs or objects.
 func (s *Snapshot) NoteDemand() {
 	w := s.replica.warmer
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if time.Since(w.last) >= demandGap {
-		w.requests = 0
-	}
-	w.last = time.Now()
-	w.requests++
-	if w.requests > demandRequests {
+	w.demand.note()
+	if w.demand.isLasting() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
 		w.steps = min(w.steps+1, maxWarmSteps)
 	}
 }
 
-func (w *warmer) isInDemand() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.requests > demandRequests && time.Since(w.last) < demandGap
-}
-
 // warmIfDue spends the steps that have been earned. Those that find nothing to read are lost, and so are those of a
-// server that reaches no peer. Hundreds of such servers would each read their copies from the bucket, beside the log.
+// server that reaches no peer, or is one of many. Hundreds of such servers would each read their copies, beside the log.
 func (w *warmer) warmIfDue() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -74,7 +59,7 @@ func (w *warmer) warmIfDue() {
 	}
 	steps := w.steps
 	w.steps = 0
-	if w.set.config.Peers.Isolated() {
+	if w.set.config.Peers.Isolated() || w.isOneOfMany() {
 		return
 	}
 	w.warming = w.tasks.Go(func() {

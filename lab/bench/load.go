@@ -84,6 +84,8 @@ type Load struct {
 	NoTags bool `json:"no_tags"`
 	// EvenServers draws servers uniformly instead of by Zipf.
 	EvenServers bool `json:"even_servers"`
+	// With EvenServers, the last LightServers each get the share of one server in a fleet of 400.
+	LightServers int `json:"light_servers,omitempty"`
 	// The last Followers of the servers hold a copy, but get no requests after
 	// three quarters of the warm-up.
 	Followers int `json:"followers"`

@@ -48,6 +48,7 @@ func Run(ctx context.Context, subject Subject, load Load) (*report.Result, error
 		}
 	}
 	r := &run{workspace: w, ctx: ctx, servers: newServers(len(subject.Cluster.Servers), load.Followers, load.EvenServers), begin: time.Now()}
+	r.servers.light = load.LightServers
 	if !load.StartAt.IsZero() {
 		if r.begin.After(load.StartAt) {
 			return nil, fmt.Errorf("setting up ended %v after the start time", r.begin.Sub(load.StartAt).Round(time.Second))

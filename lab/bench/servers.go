@@ -8,10 +8,15 @@ import (
 	"kedge.dev/kedge/lab/report"
 )
 
+// fullFleet is the number of servers at the full size.
+const fullFleet = 400
+
 // servers plays the load balancer.
 type servers struct {
 	even bool
-	zipf gen.Zipf
+	// light is [Load.LightServers].
+	light int
+	zipf  gen.Zipf
 	// A server is down while a fault lasts, and gets no new requests. It stays
 	// struck, so that its clients can be told from the others'.
 	down, struck []atomic.Bool
@@ -73,8 +78,10 @@ func (s *servers) drawExcept(random *rand.Rand, except int) int {
 		switch {
 		case attempt >= maxDraws:
 			server = (server + 1) % len(s.down)
+		case s.light > 0 && random.IntN(fullFleet) < s.light:
+			server = len(s.down) - 1 - random.IntN(s.light)
 		case s.even:
-			server = random.IntN(len(s.down))
+			server = random.IntN(len(s.down) - s.light)
 		default:
 			server = s.zipf.Draw(random)
 		}

@@ -14,7 +14,11 @@ import (
 // counters adds up, over all servers, the metrics that -metrics names.
 func (f *fleet) counters() map[string]float64 {
 	sums, wanted := map[string]float64{}, regexp.MustCompile(f.metrics)
-	for _, server := range f.cluster.Servers {
+	servers := f.cluster.Servers
+	if f.light > 0 {
+		servers = servers[len(servers)-f.light:]
+	}
+	for _, server := range servers {
 		request := must(http.NewRequestWithContext(f.Context(), http.MethodGet, server.URL+"/metrics", nil))
 		request.Header.Set("Authorization", "Bearer "+f.cluster.Token)
 		answer, err := f.cluster.Web.Transport.(unmetered).RoundTripper.RoundTrip(request)

@@ -47,6 +47,8 @@ type setting struct {
 	from, histories                string
 	seed                           uint64
 	unusualReads                   bool
+	cacheMiB                       int64
+	light, stores                  int
 }
 
 var asked setting
@@ -81,6 +83,9 @@ func init() {
 	flag.StringVar(&asked.histories, "histories", "", "with -from, where the history is kept: histories in kedge-lab's --dir")
 	flag.Uint64Var(&asked.seed, "seed", 1, "with -from, the history's")
 	flag.BoolVar(&asked.unusualReads, "unusual-reads", false, "with -from, add those of kedge-lab's --field")
+	flag.Int64Var(&asked.cacheMiB, "cache-mib", 0, "each server's --cache-limit")
+	flag.IntVar(&asked.stores, "stores", 0, "the bucket's keys are dealt to so many links; without it, they have no limit")
+	flag.IntVar(&asked.light, "light", 0, "so many of the servers each get the requests of one in 400; -metrics then counts only those")
 }
 
 const (
@@ -142,6 +147,7 @@ func (f *fleet) start(i int) {
 		Self: cluster.Member{Name: fmt.Sprint("s", i), URL: f.cluster.Servers[i].URL}, Zone: fmt.Sprint(f.zoneOf(i)),
 		Keys: f.keys, Bucket: newStore(f.bucket, h, f.bill), CacheDir: f.TempDir(), OwnConnections: f.ownConnections,
 		DirectReads: f.directReads,
+		CacheBytes:  f.cacheMiB << 20,
 		MemoryBytes: 1 << 40, // Each sees the heap of all.
 		IdleAfter:   10 * time.Minute, Retain: 24 * time.Hour, DrainGrace: time.Second, DrainTimeout: time.Minute, Now: time.Now,
 		Log: slog.New(slog.NewTextHandler(lifeLog{h}, &slog.HandlerOptions{Level: slog.Level(f.logLevel)})).With("server", i),
@@ -295,6 +301,7 @@ func startFleet(t *testing.T, s setting, files map[string][]byte) *fleet {
 		delete(files, key)
 	}
 	f.bill = newBill(s)
+	f.storeLinks = make([]link, s.stores)
 	clients := newHost(&f.network, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), 1), nil, nil)
 	f.cluster = &target.Cluster{
 		Token: must(f.keys.Mint(auth.Grant{Subject: "lab", Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().Add(time.Hour)})),
@@ -337,7 +344,7 @@ func run(t *testing.T, s setting, check func(*fleet, *report.Result)) {
 		}
 		must(0, subject.Model.Load(t.Context(), f.cluster.Remote(0, string(repo)), subject.Progress))
 		load := bench.Load{
-			Duration: f.duration, WarmUp: f.warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true,
+			Duration: f.duration, WarmUp: f.warmUp, Interval: time.Second, Timeout: 30 * time.Second, Shards: 1, EvenServers: true, LightServers: f.light,
 			Pushes: f.pushes, Reads: f.pushes * 4 / 3, Branches: f.branches, LargeShare: 0.01, LargeBytes: 2 << 20, CompareShare: 0.02,
 			Field: bench.Field{Fan: 20, Network: client.Network{ReadRate: 35e6}},
 		}

@@ -59,6 +59,8 @@ type network struct {
 	bill  *bill
 	// slowWrite is added to the time of each write to the store.
 	slowWrite atomic.Int64
+	// storeLinks may be empty. Each carries what is read of some keys.
+	storeLinks []link
 }
 
 // A host is one run of a server, or else all the clients. It is the listener of its port, and its transport for gossip.

@@ -5,6 +5,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -69,12 +71,19 @@ func (s store) exchange(ctx context.Context, call buckettest.Call, apply func() 
 	return err
 }
 
-func (s store) carry(ctx context.Context, l *link, bytes int) {
+func (s store) carry(ctx context.Context, from, to *link, bytes int) {
 	const pieceBytes = 256 << 10 // Other connections get their turns in between.
-	for ; bytes > 0; bytes -= pieceBytes {
+	for ; bytes > 0 && ctx.Err() == nil; bytes -= pieceBytes {
 		piece := min(bytes, pieceBytes)
-		clock.Sleep(ctx, max(l.take(piece), time.Duration(piece)*time.Second/time.Duration(control.S3Limits.ConnectionBytes)))
+		clock.Sleep(ctx, max(from.take(piece), to.take(piece), time.Duration(piece)*time.Second/time.Duration(control.S3Limits.ConnectionBytes)))
 	}
+}
+
+func (s store) linkOf(key string) *link {
+	if links := s.host.storeLinks; len(links) > 0 {
+		return &links[xxhash.Sum64String(key)%uint64(len(links))]
+	}
+	return nil
 }
 
 // A reader makes one attempt at a read.
@@ -96,8 +105,8 @@ func (r reader) read(ctx context.Context, key string, read func() (bytes int, _ 
 	if !s.host.isRest {
 		s.bill.read(key, bytes)
 	}
-	s.carry(ctx, s.host.in, bytes)
-	return nil
+	s.carry(ctx, s.linkOf(key), s.host.in, bytes)
+	return ctx.Err()
 }
 
 func (r reader) Get(ctx context.Context, _ *retry.Attempt, key string, known bucket.Version, firstBytes int) (data []byte, info bucket.Info, tag bucket.Tag, err error) {
@@ -116,12 +125,12 @@ func (r reader) ReadAt(ctx context.Context, _ *retry.Attempt, key string, dst []
 }
 
 func (s store) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...bucket.Option) error {
-	s.carry(ctx, s.host.out, int(size))
+	s.carry(ctx, s.host.out, nil, int(size))
 	return s.Memory.Put(ctx, key, body, size, opts...)
 }
 
 func (s store) Swap(ctx context.Context, key string, old bucket.Version, body []byte, opts ...bucket.Option) (bucket.Version, error) {
-	s.carry(ctx, s.host.out, len(body))
+	s.carry(ctx, s.host.out, nil, len(body))
 	version, err := s.Memory.Swap(ctx, key, old, body, opts...)
 	if err == nil && key == repo.IndexKey() {
 		s.bill.mu.Lock()

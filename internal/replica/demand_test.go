@@ -1,0 +1,59 @@
+package replica_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// A crowded server has heard of 400 replicas.
+type crowded struct{ replica.Peers }
+
+func (crowded) WarmPeers(string) []cluster.Member { return make([]cluster.Member, 400) }
+
+// inCrowd tells a story of a reader that has a request in each gap.
+func inCrowd(t *testing.T, story func(t *testing.T, writer, reader *server, isBusy bool, gap time.Duration)) {
+	for isBusy, gap := range map[bool]time.Duration{false: time.Second / 3, true: time.Second / 30} {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			story(t, start(t, store), startAmong(t, store, 0, crowded{start(t, store).peers}), isBusy, gap)
+		})
+	}
+}
+
+func TestOnlyABusyServerOfManyBuildsACopy(t *testing.T) {
+	inCrowd(t, func(t *testing.T, writer, reader *server, isBusy bool, gap time.Duration) {
+		writer.push(newBlob(1, warmedBytes))
+		reader.ask(300, gap)
+		if read := reader.blockBytesRead(); (isBusy && read < warmedBytes) || (!isBusy && read > 0) {
+			t.Errorf("with a request in each %v, %d bytes were read", gap, read)
+		}
+	})
+}
+
+func TestOnlyABusyServerOfManyReadsAllOfAFold(t *testing.T) {
+	inCrowd(t, func(t *testing.T, writer, reader *server, isBusy bool, gap time.Duration) {
+		const blobs, blobBytes = 64, bucket.BlockBytes / 2
+		var last blob
+		for i := range blobs {
+			last = writer.push(newBlob(byte(i), blobBytes))
+		}
+		writer.gc()
+		for range 300 {
+			snap := reader.confirm()
+			snap.NoteDemand()
+			snap.Release()
+			time.Sleep(gap)
+		}
+		reader.serves(last)
+		synctest.Wait()
+		if read := reader.blockBytesRead(); (isBusy && read < blobs*blobBytes) || (!isBusy && read > 4*bucket.BlockBytes) {
+			t.Errorf("with a request in each %v, %d bytes were read", gap, read)
+		}
+	})
+}
