@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,10 +17,6 @@ const maxAheadBytes = maxStripes * stripeBytes
 
 // While the store throttles, each read of a scan is up to longReadGrowth times as long as the last, and one part in longReadShare of the cache.
 const longReadGrowth, longReadShare = 4, 32
-
-// refusedPause is how long nothing is warmed once the disk has refused a block for which it claimed to have room.
-// Such a block takes the place of another, there or in memory.
-const refusedPause = 10 * time.Minute
 
 // ErrNoDisk means that a file cannot be mapped, since the disk does not take it.
 var ErrNoDisk = errors.New("no room on the disk")
@@ -114,65 +109,6 @@ func (f *File) blocksOf(start, end int64) (first, stop int) {
 
 // Has reports whether the block that holds an offset is here, or was left by an earlier run.
 func (f *File) Has(offset int64) bool { return f.local.MayHave(int(offset / f.blockBytes)) }
-
-// DropUnused forgets the blocks within a range that are not pinned, and have been read in one burst at most.
-func (f *File) DropUnused(start, end int64) {
-	for i := int((start + f.blockBytes - 1) / f.blockBytes); i < int(end/f.blockBytes); i++ {
-		if !f.local.IsInUse(i) {
-			f.local.Drop(i)
-		}
-	}
-}
-
-// MissingBytes returns about how much of the file is not here.
-func (f *File) MissingBytes() (bytes int64) {
-	for i := range f.link.Sums {
-		if start, end := f.link.Chunk(i); !f.local.MayHave(i) {
-			bytes += end - start
-		}
-	}
-	return bytes
-}
-
-// NextMissing returns the start of the first block that is not here, from the one that holds an offset on.
-func (f *File) NextMissing(offset int64) (start int64, found bool) {
-	for i := int(offset / f.blockBytes); i < len(f.link.Sums); i++ {
-		if !f.local.MayHave(i) {
-			return int64(i) * f.blockBytes, true
-		}
-	}
-	return 0, false
-}
-
-// Warm brings a range that no request has asked for to the disk, if that evicts nothing. A server
-// reads one such range at a time, so however many there are, they keep no scan from reading ahead.
-func (s *Store) Warm(ctx context.Context, f *File, start, end int64) error {
-	if err := s.warming.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.warming.Release(1)
-	end = min(end, f.link.Size)
-	if time.Now().Before(s.warmingResumes) || end-start > s.config.Cache.Spare() {
-		return ErrNoDisk
-	}
-	first, stop := f.blocksOf(start, end)
-	var missing []int
-	for i := first; i < stop; i++ {
-		if !f.local.MayHave(i) {
-			missing = append(missing, i)
-		}
-	}
-	if err := f.load(ctx, first, stop, forCopy, toCopy, nil); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(missing, func(i int) bool { return !f.local.AllOnDisk(i, i+1) }) {
-		if end-start <= s.config.Cache.Spare() { // Otherwise others have taken the room meanwhile.
-			s.warmingResumes = time.Now().Add(refusedPause)
-		}
-		return ErrNoDisk
-	}
-	return nil
-}
 
 // ReadAt fills dst from an offset.
 func (f *File) ReadAt(ctx context.Context, dst []byte, offset int64) error {
@@ -348,13 +284,13 @@ func (f *File) prefetch(start, end int64, done func()) {
 	}
 }
 
-// demand loads blocks for a reader. One who misses just after a block that is here may be scanning.
+// demand loads blocks for a reader. One who misses just after a block that was used a moment ago may be scanning.
 func (f *File) demand(ctx context.Context, first, stop int, n need, use func(int, []byte) bool) error {
 	missing := first
 	for missing < stop && f.local.MayHave(missing) {
 		missing++
 	}
-	if ctx.Err() == nil && missing > 0 && missing < stop && f.local.Has(missing-1) {
+	if ctx.Err() == nil && missing > 0 && missing < stop && f.local.IsFresh(missing-1) {
 		f.readAhead(stop, int(stripeBytes/f.blockBytes))
 	}
 	for i := first; i < stop; i++ {

@@ -96,6 +96,20 @@ func (r reader) stream(ctx context.Context) {
 	}
 }
 
+func TestMissBesideABlockThatWasReadLongAgoIsNotTakenForAScan(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		f := s.open(w.put(16*blockBytes, blockBytes))
+		for i := range 3 {
+			must(0, f.read(t.Context(), i, i+1))
+			s.Tick()
+			s.Tick()
+		}
+		if read := s.blocksRead(); read != 3 {
+			t.Errorf("3 blocks cost %d", read)
+		}
+	})
+}
+
 func TestStreamGetsOnHoweverLittleIsKept(t *testing.T) {
 	const blocks = 128
 	for kept, most := range map[int64]struct{ waits, blocks int }{

@@ -66,6 +66,8 @@ type block struct {
 	missedUntil uint32
 	// ticksRead counts the ticks in which the block was read, of which lastRead was the last, plus one.
 	ticksRead, lastRead atomic.Uint32
+	// lastPut is the tick at which it came, plus one.
+	lastPut atomic.Uint32
 }
 
 // A layout divides a file into blocks.
@@ -90,6 +92,12 @@ func (f *File) bytesOf(i int) []byte {
 
 // Has reports whether block i is here.
 func (f *File) Has(i int) bool { return f.blocks[i].state.Load() >= cached }
+
+// IsFresh reports whether block i is here, and has come or been copied in this tick or the last.
+func (f *File) IsFresh(i int) bool {
+	b := &f.blocks[i]
+	return f.Has(i) && max(b.lastRead.Load(), b.lastPut.Load()) >= f.cache.now.Load()
+}
 
 // IsPinned reports whether block i is here to stay.
 func (f *File) IsPinned(i int) bool { return f.blocks[i].state.Load() == pinned }
@@ -281,6 +289,7 @@ func (f *File) put(i int, data []byte, pin bool, to *tier) (err error) {
 	f.uncountLocked(i)
 	b.memory.Store(memory)
 	b.checksum = sum
+	b.lastPut.Store(f.cache.now.Load() + 1)
 	if pin || f.IsPinned(i) || b.state.Load() == reserved {
 		to.withdraw(nil, 0, f.length(i))
 		b.state.Store(pinned)
