@@ -93,20 +93,17 @@ func (s *Store) askPeer(ctx context.Context, q question, l lane, dst []byte) boo
 	defer s.config.Watchdog.Watch(q.peer, giveUp)()
 
 	err := s.call(ctx, q.peer, q.call, dst)
-	if err == nil {
-		return q.Piece.Check(dst) == nil
-	}
 	cause := context.Cause(ctx)
-	if errors.Is(cause, errTooSlow) {
+	if err != nil && errors.Is(cause, errTooSlow) {
 		q.resume.Store(time.Now().Add(backOffTime).UnixNano())
 		if q.Lane != forLog {
 			s.slowOwners.Store(q.peer.Name, time.Now())
 		}
 	}
-	if errors.Is(cause, errTooSlow) || errors.Is(cause, errOvertaken) {
+	if err != nil && (errors.Is(cause, errTooSlow) || errors.Is(cause, errOvertaken)) {
 		s.spawn(func() { s.config.Watchdog.Alive(q.peer) }) // A paused one leaves the ranking.
 	}
-	return false
+	return err == nil && q.Piece.Check(dst) == nil
 }
 
 // asksOwners reports whether a shared block may be asked of a peer.

@@ -322,6 +322,6 @@ var sweptBugs = []bug{
 	{
 		// The part of a peer's answer that never came is taken for zeros.
 		"half-an-answer-will-do", regexp.MustCompile(`was served as|Git would reject|is stuck|with no fault about|does not verify`),
-		[]edit{{"blocks/peers.go", "return err == nil && c.Piece.Check(dst) == nil", "return (err != nil && !c.File.IsZero() && dst[0] != 0) || c.Piece.Check(dst) == nil"}},
+		[]edit{{"blocks/peers.go", "return err == nil && q.Piece.Check(dst) == nil", "return (err != nil && !q.File.IsZero() && dst[0] != 0) || q.Piece.Check(dst) == nil"}},
 	},
 }
