@@ -158,6 +158,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [The bucket: options as arguments, drivers and wrappers](decisions/bucket-layers.md)
 1. [One identity of the store, and connections that outlast a burst](decisions/checked-connections.md)
 1. [A copy replaces a key only with one that follows from its own](decisions/copy-never-gets-worse.md)
+1. [A server's own demand decides what it reads](decisions/demand-decides-what-is-read.md)
 1. [Failover and partitions in a large fleet](decisions/failover-in-a-fleet.md)
 1. [A server fits its machine, and upkeep borrows no disk](decisions/fitting-the-machine.md)
 1. [A fold makes nobody wait, and a cold push waits for its bases together](decisions/folded-objects.md)
