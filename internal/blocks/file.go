@@ -48,6 +48,8 @@ type File struct {
 	// marks has, for the first block of each step of reading ahead, the number of blocks in that step.
 	// It is negative while they are on their way.
 	marks []atomic.Int32
+	// These belong to [File.bring].
+	wasMissed, isDamaged atomic.Bool
 }
 
 // Open returns a File, which the caller must Release. It does no I/O. Shared tells what
@@ -248,7 +250,7 @@ func (f *File) Prefetch(start, end int64) { f.prefetch(start, end, func() {}) }
 
 // PrefetchAll is Prefetch of the whole file, a stripe in each gap, for as long as it is wanted.
 func (f *File) PrefetchAll(gap time.Duration, wanted func() bool) {
-	if gap == 0 || f.link.Size <= stripeBytes || f.store.config.Peers.Isolated() {
+	if gap == 0 || f.link.Size <= stripeBytes {
 		f.Prefetch(0, f.link.Size)
 		return
 	}
@@ -350,10 +352,7 @@ func (f *File) load(ctx context.Context, first, stop int, l lane, n need, use fu
 				i++
 			} else {
 				var err error
-				last, err = f.store.pace(ctx, f.link.Key, func(turn *bucket.Turn) (*flight, error) {
-					return f.fetchFrom(ctx, turn, i, stop, l, wasHere)
-				})
-				if err != nil {
+				if last, err = f.bring(ctx, i, stop, l, wasHere); err != nil {
 					return err
 				}
 			}

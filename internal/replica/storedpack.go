@@ -304,7 +304,8 @@ func (p *storedPack) prefetchIfMissing(offset int64) {
 }
 
 func (p *storedPack) prefetch() {
-	if p.head == nil || p.prefetched.Load() {
+	// A server that reaches no peer reads whole stripes, so it soon has all of a pack that it keeps using.
+	if p.head == nil || p.prefetched.Load() || p.files.set.config.Peers.Isolated() {
 		return
 	}
 	isSmall := p.isYoung() && !p.LargeBlobs

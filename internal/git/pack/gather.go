@@ -119,7 +119,7 @@ func (r *reader) touch(id git.ID) error {
 		if _, cached := r.cache.get(o.ID); cached {
 			break
 		}
-		if o.Depth > 0 && r.cutsShort && r.shortcut.entries(o.ID) != nil {
+		if r.prefersShortcut(o) && r.shortcut.entries(o.ID) != nil {
 			break
 		}
 		if r.noteWait(o) != nil {

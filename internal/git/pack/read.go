@@ -87,7 +87,7 @@ func (r *reader) read(o Object) (body []byte, ok bool, err error) {
 	if body, ok := r.cache.get(o.ID); ok {
 		return body, true, nil
 	}
-	if o.Depth > 0 {
+	if r.prefersShortcut(o) {
 		if body, ok, err := r.cutShort(o.ID); ok || err != nil {
 			return body, ok, err
 		}

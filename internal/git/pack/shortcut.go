@@ -21,6 +21,8 @@ type Entries func(git.ID) []byte
 type shortcut struct {
 	entries Entries
 	waits   atomic.Int64
+	// first is that of [Set.WithShortcutFirst].
+	first bool
 }
 
 // Resident is a [Source] that can tell whether reading an offset would wait.
@@ -34,6 +36,13 @@ func (s *Set) WithShortcut(entries Entries) *Set {
 	return &next
 }
 
+// WithShortcutFirst is WithShortcut for a Set that takes from entries whatever it would otherwise wait for.
+func (s *Set) WithShortcutFirst(entries Entries) *Set {
+	next := s.WithShortcut(entries)
+	next.shortcut.first = true
+	return next
+}
+
 // Waits returns how many of the entries from which a Set with a shortcut has made bodies were not here.
 func (s *Set) Waits() int64 {
 	if s.shortcut == nil {
@@ -44,7 +53,13 @@ func (s *Set) Waits() int64 {
 
 // newReader is for a reader that may take the shortcut.
 func (s *Set) newReader() reader {
-	return reader{Set: s, cutsShort: s.Waits() >= waitsBeforeShortcut && s.shortcut.entries != nil}
+	isDue := s.shortcut != nil && (s.shortcut.first || s.Waits() >= waitsBeforeShortcut)
+	return reader{Set: s, cutsShort: isDue && s.shortcut.entries != nil}
+}
+
+// prefersShortcut reports whether the reader asks the shortcut before it reads the entry of o.
+func (r *reader) prefersShortcut(o Object) bool {
+	return r.cutsShort && (o.Depth > 0 || (r.shortcut.first && !o.IsHere()))
 }
 
 // errTakeShortcut sends a reader back to the start of its chain, since the shortcut has only the present versions.

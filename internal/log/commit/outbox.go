@@ -273,6 +273,10 @@ func (s *Service) seal(repo wal.Repo, g *gathering) parcel {
 	if g.bytes < wal.MinStoredBytes && !isCrowd && !slices.ContainsFunc(g.proposals, isHeavy) {
 		return p
 	}
+	// Each of hundreds of servers with no peers would read it, so their committer keeps the records few.
+	if g.known.Known() && g.known.Index.ForCrowd && s.config.Peers.Isolated() {
+		return p
+	}
 	stored, file := wal.NewStoredRecord(g.generation, g.proposals, s.config.Peers.Self().Name)
 	s.config.OnStored(stored.Record.Link(repo).Key, file)
 	if _, err := s.storeOf(repo, bucket.HedgeIf(true)).putRecord(g.ctx, stored.Record, file); err == nil {
