@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // A server that reaches no peer may be one of hundreds, which all need the same few files. The store counts their requests, and not
@@ -35,7 +36,11 @@ func (f *File) bring(ctx context.Context, first, stop int, l lane, wasHere bool)
 
 // missingAround widens a range to its stripe, but not back past a block that is here.
 func (f *File) missingAround(first, stop int) (from, to int) {
-	step := max(1, int(min(f.store.stripeBytes(), f.store.config.Cache.Room()/longReadShare)/f.blockBytes))
+	bytes := f.store.stripeBytes()
+	if wal.KindOf(f.link.Key) == wal.KindSnapshot { // Every server soon wants all of that one key.
+		bytes = min(2*bytes, f.store.laneBytes/2)
+	}
+	step := max(1, int(min(bytes, f.store.config.Cache.Room()/longReadShare)/f.blockBytes))
 	start := first - (f.base+first)%step
 	from = first
 	for from > max(start, 0) && !f.local.MayHave(f.base+from-1) {
