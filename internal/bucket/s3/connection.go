@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"sync"
+	"time"
 
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -68,34 +70,33 @@ func (t sender) roundTrip(req *http.Request, onConnection func(httptrace.GotConn
 	}
 }
 
+// A dial and its check cost both ends far more than a request. Were each request that a full store keeps waiting to make its own, the
+// store would answer none. So only maxDials are under way, not counting those that have had dialTurn, which may never end.
+const (
+	maxDials = 32
+	dialTurn = 500 * time.Millisecond
+)
+
+type dialed struct {
+	*connection
+	err error
+}
+
 // connect returns an idle connection, or else the first to be freed or dialed. A dial goes on without its request,
 // since one that takes longer than an attempt, as while a name server is down, would otherwise never succeed.
 func (t *transport) connect(ctx context.Context, to *url.URL) (_ *connection, wasIdle bool, _ error) {
 	if c := t.checked.take(); c != nil {
 		return c, true, nil
 	}
-	var errDial error
-	dialed, left := make(chan *connection), make(chan struct{})
+	own, left := make(chan dialed), make(chan struct{})
 	defer close(left)
-	dialing, cancel := context.WithTimeout(context.Background(), bucket.GiveUpAfter)
-	t.dials.Store(left, cancel)
-	go func() {
-		defer cancel()
-		defer t.dials.Delete(left)
-		var c *connection
-		c, errDial = t.dialChecked(dialing, to)
+	for turns := t.dialTurns; ; {
 		select {
-		case dialed <- c:
-		case <-left:
-			if errDial == nil && !c.isClosed.Load() {
-				t.checked.put(c)
-			}
-		}
-	}()
-	for {
-		select {
-		case c := <-dialed:
-			return c, false, errDial
+		case turns <- struct{}{}:
+			turns = nil
+			t.startDial(to, own, left)
+		case d := <-own:
+			return d.connection, false, d.err
 		case c := <-t.checked.freed:
 			if c.isSilent() {
 				return c, true, nil
@@ -105,6 +106,28 @@ func (t *transport) connect(ctx context.Context, to *url.URL) (_ *connection, wa
 			return nil, false, context.Cause(ctx)
 		}
 	}
+}
+
+// startDial has a turn. The connection goes to the pool if its request has left.
+func (t *transport) startDial(to *url.URL, result chan<- dialed, left chan struct{}) {
+	dialing, cancel := context.WithTimeout(context.Background(), bucket.GiveUpAfter)
+	t.dials.Store(left, cancel)
+	endTurn := sync.OnceFunc(func() { <-t.dialTurns })
+	overdue := time.AfterFunc(dialTurn, endTurn)
+	go func() {
+		defer cancel()
+		defer t.dials.Delete(left)
+		c, err := t.dialChecked(dialing, to)
+		overdue.Stop()
+		endTurn()
+		select {
+		case result <- dialed{c, err}:
+		case <-left:
+			if err == nil && !c.isClosed.Load() {
+				t.checked.put(c)
+			}
+		}
+	}()
 }
 
 // cancelUnwantedDials ends those whose requests have left.

@@ -79,3 +79,25 @@ func TestRequestTakesAConnectionThatIsFreedDuringItsDial(t *testing.T) {
 		}
 	})
 }
+
+func TestCrowdOfRequestsMakesFewDialsAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _, dialing := slowlyDialed(t)
+		var swaps sync.WaitGroup
+		for range 10 * maxDials {
+			swaps.Go(func() {
+				if _, err := b.Swap(t.Context(), "k", `"old"`, nil); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		for _, want := range []int64{maxDials, 2 * maxDials} {
+			synctest.Wait()
+			if got := dialing.Load(); got != want {
+				t.Errorf("%d dials are under way, want %d", got, want)
+			}
+			time.Sleep(dialTurn) // Those may never end.
+		}
+		swaps.Wait()
+	})
+}

@@ -43,6 +43,8 @@ type transport struct {
 	checked pool
 	// dials has the function that cancels each of its dials, by a channel that is closed when the request has left.
 	dials sync.Map
+	// dialTurns has an element for each that counts towards [maxDials].
+	dialTurns chan struct{}
 	// identity is what those must have shown to check. While it is nil, no request needs one.
 	identity atomic.Pointer[bucket.Identity]
 	check    func(context.Context, *connection) error
@@ -71,7 +73,7 @@ func newTransport(settings aws.Config) *transport {
 	t.IdleConnTimeout = idleTimeout
 	t.WriteBufferSize = writeBufferBytes
 	t.DisableCompression = true
-	return &transport{Transport: t, checked: pool{freed: make(chan *connection)}}
+	return &transport{Transport: t, checked: pool{freed: make(chan *connection)}, dialTurns: make(chan struct{}, maxDials)}
 }
 
 // limitUnsent keeps little of an upload in the socket, so that the pace at which a
