@@ -62,6 +62,7 @@ var ErrUnavailable = errors.New("storage is unreachable")
 type Monitor struct {
 	inner     *hedger
 	throttles throttles
+	backlog   backlog
 
 	mu    sync.Mutex
 	waits map[*wait]struct{}
@@ -409,7 +410,8 @@ func (m *Monitor) call(ctx context.Context, send func(context.Context) error) er
 // Get implements Bucket.
 func (m *Monitor) Get(ctx context.Context, key string, known Version, opts ...Option) (data []byte, info Info, err error) {
 	err = m.call(ctx, func(ctx context.Context) (err error) {
-		begun := time.Now()
+		begun, leave := time.Now(), m.backlog.enter(&m.backlog.gets)
+		defer func() { leave(err) }()
 		data, info, err = m.inner.Get(ctx, key, known, opts...)
 		m.noteRead(begun, len(data), err)
 		return err
@@ -433,6 +435,8 @@ func (m *Monitor) Put(ctx context.Context, key string, body io.ReaderAt, size in
 // Swap implements Bucket.
 func (m *Monitor) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
 	err = m.call(ctx, func(ctx context.Context) (err error) {
+		leave := m.backlog.enter(&m.backlog.swaps)
+		defer func() { leave(err) }()
 		version, err = m.inner.Swap(ctx, key, old, body, opts...)
 		return err
 	})

@@ -108,9 +108,9 @@ func (s *Set) Close() {
 // Leading reports whether this server is the repository's primary.
 func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 
-// Credit is the least of the committer's, the replica's and the folds'.
+// Credit is the least of the store's, the committer's, the replica's and the folds'.
 func (s *Set) Credit(repo wal.Repo) credit.Credit {
-	return min(s.commits.Credit(repo), s.Set.Credit(repo))
+	return min(s.storage.Credit(), s.commits.Credit(repo), s.Set.Credit(repo))
 }
 
 // LastSwapTime is [commit.Service.LastSwapTime].

@@ -1,8 +1,8 @@
 // Package credit turns a backlog into the share of new pushes that a server may begin.
 //
-// A push passes four stages that can be short: its server's processors, the committer, the replica that follows the log, and
-// the primary's folds. Each measures its own backlog, and the least of their credits holds. Waiting for a store that is
-// slow or silent is no backlog, since refusing would not shorten it, and Git never repeats a 503.
+// A push passes five stages that can be short: its server's processors, the store, the committer, the replica that follows the log, and
+// the primary's folds. Each measures its own backlog, and the least of their credits holds. Waiting for a store that is merely
+// slow, or silent, is no backlog, since refusing would not shorten it, and Git never repeats a 503.
 package credit
 
 import "math"

@@ -41,15 +41,11 @@ const (
 	gatherCall = "commit-gathered"
 )
 
-// The committer's answers set a sender's credit. Its backlog is how long the proposals under way will take, at the rate at which
-// they end. That goes by a clock which only a new head in an answer moves, by at most maxClockStep. So a committer that
-// falls behind costs credit, and one that waits for its store costs none.
+// The committer's answers set a sender's credit. The proposals under way are a [credit.Line], whose news is a new head
+// in an answer. So a committer that falls behind costs credit, and one that waits for its store costs none.
 const (
-	maxClockStep = 100 * time.Millisecond
 	// The rate is over about timedHeads.
 	timedHeads = 8
-	// What piles up in a silence is no backlog, so that is at most maxAges times their mean age.
-	maxAges = 3
 	// The credit is full while fewer than standingProposals are under way, and up to allowedBacklog.
 	standingProposals = 256
 	allowedBacklog    = 600 * time.Millisecond
@@ -76,16 +72,11 @@ func (p parcel) requests(from origin) (requests []*request) {
 
 // An outbox has one repository's proposals that are under way from this server. It is guarded by Service.mu.
 type outbox struct {
-	// underWay counts them, and smallUnderWay those that could be gathered.
-	underWay, smallUnderWay int
-	// clock is what their ages go by, and sentAt the sum of its readings as they were sent.
-	clock, sentAt time.Duration
-	// ended is how many have ended in elapsed. Both fade.
-	ended   int
-	elapsed time.Duration
-	// swaps is that of the latest head in an answer, which came at moved.
+	line credit.Line
+	// smallUnderWay counts those that could be gathered.
+	smallUnderWay int
+	// swaps is that of the latest head in an answer.
 	swaps uint64
-	moved time.Time
 	// answerer has made the last answer, at answered.
 	answerer cluster.Member
 	answered time.Time
@@ -201,24 +192,20 @@ func (s *Service) enter(repo wal.Repo, p wal.Proposal) (_ *outbox, leave func())
 	defer s.mu.Unlock()
 	box := s.outboxes[repo]
 	if box == nil {
-		box = &outbox{moved: time.Now()}
+		box = new(outbox)
 		s.outboxes[repo] = box
 	}
-	sentAt, small := box.clock, 0
+	entered, small := box.line.Enter(), 0
 	if isSmallPush(p) {
 		small = 1
 	}
-	box.underWay++
 	box.smallUnderWay += small
-	box.sentAt += sentAt
 	return box, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		box.underWay--
-		box.ended++
+		box.line.Leave(entered)
 		box.smallUnderWay -= small
-		box.sentAt -= sentAt
-		if box.underWay == 0 {
+		if box.line.Len() == 0 {
 			delete(s.outboxes, repo)
 		}
 	}
@@ -298,11 +285,8 @@ func (s *Service) noteAnswer(r route, head Head) {
 	}
 	box.answerer, box.answered = r.to, time.Now()
 	if head.Known() && head.Index.Swaps > box.swaps {
-		step := min(box.answered.Sub(box.moved), maxClockStep)
-		box.clock += step
-		box.elapsed += step - box.elapsed/timedHeads
-		box.ended -= box.ended / timedHeads
-		box.swaps, box.moved = head.Index.Swaps, box.answered
+		box.line.Move(timedHeads)
+		box.swaps = head.Index.Swaps
 	}
 }
 
@@ -322,10 +306,8 @@ func (s *Service) Credit(repo wal.Repo) credit.Credit {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	box := s.outboxes[repo]
-	if box == nil || box.underWay < standingProposals {
+	if box == nil {
 		return credit.Full
 	}
-	ages := time.Duration(box.underWay)*box.clock - box.sentAt
-	backlog := time.Duration(box.underWay) * box.elapsed / time.Duration(max(1, box.ended))
-	return credit.Of(min(backlog, maxAges*ages/time.Duration(box.underWay)), allowedBacklog, maxClockStep)
+	return credit.Of(box.line.Backlog(standingProposals), allowedBacklog, credit.MaxClockStep)
 }
