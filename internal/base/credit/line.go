@@ -59,6 +59,6 @@ func (l *Line) Backlog(standing int) time.Duration {
 	if l.underWay < standing {
 		return 0
 	}
-	n := time.Duration(l.underWay)
-	return min(time.Duration(float64(n*l.elapsed)/max(1, l.ended)), maxAges*(n*l.clock-l.enteredAt)/n)
+	meanAge := l.clock - l.enteredAt/time.Duration(l.underWay)
+	return min(time.Duration(float64(l.elapsed)*float64(l.underWay)/max(1, l.ended)), maxAges*meanAge)
 }
