@@ -48,7 +48,7 @@ It needs the token of the connection's last request, only headers from a short l
 
 **A refused POST closed its connection.** Clients that post without listing then reconnected until the servers had no sockets. At 2 to 9 times 2,500 a second, the window left 156,112 outcomes unknown, and the first credits 104,871. Its body is now read, and the connection kept.
 
-**Many repositories. The bound that this paragraph describes was reverted,** since it turned bursts away, and [the bug is open](../bugs/open/many-repositories-get-no-refusal.md). We first landed the four stages alone. `kedge-lab many` then showed that none of them sees a store, or work without turns, that many repositories fill together.
+**Many repositories. The bound that this paragraph describes was reverted,** since it turned bursts away. [A credit of the store](store-credit.md) has taken its place. We first landed the four stages alone. `kedge-lab many` then showed that none of them sees a store, or work without turns, that many repositories fill together.
 So pushes that wait for anything but a turn are bounded again, by 128 for each processor or by what ends in 0.75 s. Unlike the window, that holds only while posts keep ending.
 
 | unknown outcomes; loops a second | the window | four stages | and that bound |

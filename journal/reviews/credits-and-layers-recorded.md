@@ -90,7 +90,7 @@ The check read the diffs of the tests that their authors listed, and of every te
 
 | test | commit | verdict |
 |---|---|---|
-| `TestWindowKeepsASlowLogBusyAndItsWaitsShort` | 470ac775 | **Was looser:** its replacement allowed waits of 4 s in place of 1 s, and did not check the recovery. They took 2.7 s. 70d2b304 mended the credit, and restored both checks. Its author then found that the removal had also hidden a regression with many repositories, which this check had missed. 944fecf6 mended that and brought the test back, but was reverted, so [the bug is open](../bugs/open/many-repositories-get-no-refusal.md). |
+| `TestWindowKeepsASlowLogBusyAndItsWaitsShort` | 470ac775 | **Was looser:** its replacement allowed waits of 4 s in place of 1 s, and did not check the recovery. They took 2.7 s. 70d2b304 mended the credit, and restored both checks. Its author then found that the removal had also hidden a regression with many repositories, which this check had missed. 944fecf6 mended that and brought the test back, but was reverted, so [the bug is open](../bugs/fixed/many-repositories-get-no-refusal.md). |
 | `TestPreviewOfAPacksEndLeavesTheRestInTheBucket` | 701f3f9d | **Was removed** with its file, though it passed. 6c5fa2fc put it back. |
 | `TestStepsOfUpkeepReadEachPackAFewTimesOnASmallCache`, and the other tests of loans | a96b4270 | **Still looser,** as the product is. Their caches had a fifteenth of the repository and a loan, and now have most of it. 7d8c87ce put the six removed cases back, three as expected failures. |
 | The drills `restored-in-mid-push` and `restored-bucket` | a90d7d0e | **Looser,** to what the guarantees say. They put back only what the restore removed and `verify` names. But that may be an acknowledged push's pack, which only `TestPushThatMeetsAStopLeavesNoLostPack` now forbids. And they pause the servers for `bucket resume`, so no drill resumes a cluster beside running ones. |
