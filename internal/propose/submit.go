@@ -73,6 +73,9 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 
 	// The id is taken after those waits, during which it could have become void.
 	for stamps := 1; ; stamps++ {
+		if err := p.AwaitPace(ctx, e); err != nil {
+			return wal.Verdict{}, err
+		}
 		proposal, err := p.stamp(base, *e)
 		if err == nil && s.Guard != nil {
 			err = s.Guard(ctx)

@@ -126,7 +126,7 @@ func (f *follower) advanceOnceLocked() error {
 		from = nil
 		f.resets++
 	}
-	head, resets := f.backlog.begin(f.head), f.resets
+	head, resets, begun := f.backlog.begin(f.head), f.resets, time.Now()
 	f.mu.Unlock()
 	var next step
 	err := guard.Run(func() (err error) {
@@ -156,6 +156,7 @@ func (f *follower) advanceOnceLocked() error {
 		releaseTables(next.tables)
 		return nil
 	}
+	f.timeStepLocked(next.state.Position, time.Since(begun))
 	f.publishLocked(next)
 	f.advanced = time.Now()
 	if f.preloading {
@@ -168,6 +169,15 @@ func (f *follower) advanceOnceLocked() error {
 	}
 	f.startRebaseLocked()
 	return nil
+}
+
+func (f *follower) timeStepLocked(to wal.Position, took time.Duration) {
+	if f.current != nil {
+		to -= min(to, f.current.state.Position)
+	}
+	if to > 0 {
+		f.stepTook, f.stepEntries = took, to
+	}
 }
 
 // examineDivergedLocked is for a head that does not continue the log that the replica has applied. It releases the lock while the

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	behindLag     = 2 * stepTime
 	hopelessLag   = 6 * stepTime
 	minLagEntries = 2048
+	// A push that is held back outlasts a brief outage of storage.
+	maxHeldTime = 6 * time.Second
 
 	// Folds are behind once the packs that await them weigh one part in unfoldedShare of the memory. Each weighs
 	// its size and packWeightBytes, since every step and checkpoint goes through their list.
@@ -44,7 +47,7 @@ type backlog struct {
 	// stepping says that the step to the first has begun.
 	stepping bool
 	// These need no lock, so that no refusal waits for a step.
-	hopeless atomic.Bool
+	hopeless, tooSlow atomic.Bool
 	// shortfall has the bits of what the credit lacks.
 	shortfall atomic.Uint64
 }
@@ -111,6 +114,17 @@ func (b *backlog) judge(p progress, memoryBytes int64) {
 	least := min(credit.Of(b.lag(p), behindLag, stepTime/2), credit.Of(weight, allowed, allowed/foldSteps))
 	b.shortfall.Store(math.Float64bits(float64(credit.Full - least)))
 	b.hopeless.Store(b.lag(p) >= hopelessLag)
+	b.tooSlow.Store(p.outlook() >= hopelessLag)
+}
+
+// outlook returns how long the replica will take to reach the head, by its last step. The lag does not tell that:
+// a replica at a tenth of the log's pace takes ten times as long. Nor has a replica any lag just after its first step.
+func (p progress) outlook() time.Duration {
+	if p.current == nil || p.stepEntries == 0 || p.head.Index.Position < p.current.state.Position+minLagEntries {
+		return 0
+	}
+	steps := float64(p.head.Index.Position-p.current.state.Position) / float64(p.stepEntries)
+	return time.Duration(float64(p.stepTook) * min(max(1, steps), minLagEntries))
 }
 
 func (b *backlog) credit() credit.Credit {
@@ -123,4 +137,19 @@ func (s *Set) Credit(repo wal.Repo) credit.Credit {
 		return r.log.backlog.credit()
 	}
 	return credit.Full
+}
+
+// AwaitPace holds back a push whose verdict the replica might not reach in time. That would need it to catch up in
+// any case, and until it is sent it can still be refused.
+func (r *Replica) AwaitPace(ctx context.Context, e *wal.Entry) error {
+	if e.Push == nil || !r.log.backlog.tooSlow.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, maxHeldTime, errLagging)
+	defer cancel()
+	v, err := r.log.await(ctx, func(p progress) bool { return p.outlook() < hopelessLag })
+	if err == nil {
+		v.release()
+	}
+	return err
 }

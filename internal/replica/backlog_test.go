@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/base/credit"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // crowd logs many entries at once.
@@ -91,4 +92,64 @@ func TestReplicaThatIsCatchingUpPublishesOnItsWay(t *testing.T) {
 
 func pushOf(b blob) wal.Entry {
 	return wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: b.ref(), New: b.id()}}}, Inline: b.pack()}
+}
+
+// Its lag is short of hopeless, but a step of one entry has just taken a second.
+func TestSlowReplicaSendsNoPushUntilItHasCaughtUp(t *testing.T) {
+	for _, catchesUp := range []bool{true, false} {
+		inWorld(t, func(t *testing.T, writer, reader *server) {
+			writer.tick()
+			base := reader.confirm()
+			defer base.Release()
+			letGo := reader.holdBack(recordReads)
+			writer.tick()
+			writer.tick() // No index carries the record before this.
+			must(reader.ConfirmHead(t.Context()))
+			time.Sleep(time.Second)
+			letGoOfTheRest := reader.holdBack(recordReads)
+			letGo()
+			writer.crowd(2100, func(int) wal.Entry { return wal.Entry{Revoke: new(wal.Revoke)} })
+			must(reader.ConfirmHead(t.Context()))
+
+			result := make(chan error)
+			go func() {
+				_, err := reader.Propose(t.Context(), base.State, pushOf(newBlob(1, 10)))
+				result <- err
+			}()
+			time.Sleep(5 * time.Second)
+			var want error
+			if catchesUp {
+				letGoOfTheRest()
+			} else {
+				want = cost.ErrBusy
+				defer letGoOfTheRest()
+			}
+			if err := <-result; !errors.Is(err, want) || errors.Is(err, replica.ErrUnknown) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		})
+	}
+}
+
+func TestLaggingReplicaWitnessesAVerdictWithoutCatchingUp(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.tick()
+		stranger := start(t, writer.store.Copy())
+		stranger.tick()
+		writer.tick()
+		own, foreign := reader.confirm(), stranger.confirm()
+		defer own.Release()
+		defer foreign.Release()
+		defer reader.holdBack(recordReads)()
+		for must(writer.ConfirmHead(t.Context())).Index.Includes(own.Fingerprint()) {
+			writer.tick()
+		}
+		for state, want := range map[*wal.State]bool{own.State: true, foreign.State: false} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if err := reader.Witness(ctx, state, time.Now()); (err == nil) != want {
+				t.Errorf("a state that is of the bucket's log: %t; got %v", want, err)
+			}
+			cancel()
+		}
+	})
 }

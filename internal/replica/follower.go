@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/confirm"
@@ -55,7 +57,9 @@ type follower struct {
 	heads int
 	// waiters are checked whenever current or failure changes.
 	waiters waiters
-	poller  poller
+	// tracings has the walks through pages that are under way.
+	tracings singleflight.Group
+	poller   poller
 	// failure is why the replica last could not advance. Each is a new value.
 	failure error
 	// packs is those of the latest read state, and outlasts a reset.
@@ -71,6 +75,9 @@ type progress struct {
 	current *readState
 	// lastActivity is when the head last moved, and advanced when the read state last moved towards it.
 	lastActivity, advanced time.Time
+	// stepTook is the time of the last step that applied any entries, and stepEntries their number.
+	stepTook    time.Duration
+	stepEntries wal.Position
 	// rebaseFailure is why a checkpoint last could not be loaded, unless it had been replaced. Each is a new value.
 	rebaseFailure error
 }

@@ -46,14 +46,5 @@ func (r *Replica) Witness(ctx context.Context, state *wal.State, since time.Time
 	if head.Index.Position < state.Position {
 		return errNotInBucket
 	}
-	// The index's tail may not reach back so far.
-	snapshot, err := r.reach(ctx, head)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Release()
-	if !snapshot.Includes(head.Index.Fingerprint()) || !snapshot.Continues(state) {
-		return errNotInBucket
-	}
-	return nil
+	return r.witnessBeyondTail(ctx, state, head)
 }
