@@ -909,6 +909,7 @@
 1. [One owner's slow receivers stopped another's large deliveries](bugs/fixed/slow-hooks-take-the-room.md)
 1. [Any writer could keep a restore from being made, by sending landings slowly](bugs/fixed/slow-landing-voids-a-restore.md)
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
+1. [A server whose replica was behind sent pushes that ran out of time](bugs/fixed/slow-replica-leaves-outcomes-unknown.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/fixed/slow-store-makes-rivals.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
