@@ -6,6 +6,7 @@ import (
 	"go/token"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -84,4 +85,25 @@ func TestDensenessIsRecognised(t *testing.T) {
 			t.Errorf("%s: dense is %v", statement, found)
 		}
 	}
+}
+
+// A JSON line would have such a key twice, and a reader of logs keeps only one.
+func TestLogLinesUseNoKeyThatEveryLineHas(t *testing.T) {
+	logs := []string{"Debug", "Info", "Warn", "Error", "DebugContext", "InfoContext", "WarnContext", "ErrorContext", "With"}
+	eachGoFile(t, func(positions *token.FileSet, file *ast.File) {
+		ast.Inspect(file, func(node ast.Node) bool {
+			call, isCall := node.(*ast.CallExpr)
+			if !isCall {
+				return true
+			}
+			if method, ok := call.Fun.(*ast.SelectorExpr); ok && slices.Contains(logs, method.Sel.Name) {
+				for _, argument := range call.Args {
+					if key, ok := argument.(*ast.BasicLit); ok && slices.Contains([]string{`"time"`, `"level"`, `"msg"`}, key.Value) {
+						t.Errorf("%v: give the key %s another name", positions.Position(key.Pos()), key.Value)
+					}
+				}
+			}
+			return true
+		})
+	})
 }

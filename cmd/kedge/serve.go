@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/git/ingest"
 	"kedge.dev/kedge/internal/server"
 	"kedge.dev/kedge/internal/server/reply"
+	"kedge.dev/kedge/internal/server/tracing"
 )
 
 // minRetention is the least time that a client is promised between listing a ref
@@ -148,6 +149,8 @@ func (*serveCommand) Help() string {
     KEDGE_SECRET=... kedge serve --bucket s3://acme-git --cache /var/cache/kedge \
         --listen :7401 --advertise http://10.0.0.7:7401 --gossip-listen :7402
 
+To send traces to an OpenTelemetry collector, set OTEL_EXPORTER_OTLP_ENDPOINT.
+
 SIGHUP reloads the certificate and the token keys, and opens the access log again.`
 }
 
@@ -225,6 +228,10 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	if config.Self, err = c.member(config.Listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
+	if config.Traces, err = tracing.Open(ctx, config.Self.Name, config.Log); err != nil {
+		return err
+	}
+	defer config.Traces.Close()
 	store, err := openBucket(ctx, c.Bucket, config.Self.Name)
 	if err != nil {
 		return err

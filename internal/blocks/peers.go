@@ -81,7 +81,6 @@ func (s *Store) choosePeer(c call, l lane, via Route) (question, bool) {
 
 // askPeer reports whether a peer has filled dst with the right bytes.
 func (s *Store) askPeer(ctx context.Context, q question, l lane, dst []byte) bool {
-	defer phase.Begin(ctx, phase.OnPeersFile).End()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	giveUp := func() { cancel(errTooSlow) }
@@ -92,7 +91,9 @@ func (s *Store) askPeer(ctx context.Context, q question, l lane, dst []byte) boo
 	defer time.AfterFunc(allow(q.patience), giveUp).Stop()
 	defer s.config.Watchdog.Watch(q.peer, giveUp)()
 
+	timed := phase.BeginCall(ctx, phase.OnPeersFile, "peer.read", q.Piece.Key)
 	err := s.call(ctx, q.peer, q.call, dst)
+	timed.End(err)
 	cause := context.Cause(ctx)
 	if err != nil && errors.Is(cause, errTooSlow) {
 		q.resume.Store(time.Now().Add(backOffTime).UnixNano())

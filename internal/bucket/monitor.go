@@ -372,9 +372,16 @@ func (m *Monitor) AfterSilence(f func()) (stop func()) {
 }
 
 // call makes one call of the inner Bucket, unless storage is down and stays so.
-func (m *Monitor) call(ctx context.Context, send func(context.Context) error) error {
+func (m *Monitor) call(ctx context.Context, name, key string, send func(context.Context) error) (err error) {
 	guard.GrowStack()
-	defer phase.Begin(ctx, phase.OnBucket).End()
+	timed := phase.BeginCall(ctx, phase.OnBucket, name, key)
+	defer func() {
+		if IsAnswer(err) {
+			timed.End(nil)
+		} else {
+			timed.End(err)
+		}
+	}()
 	ctx, done := m.Wait(ctx)
 	defer done()
 	m.mu.Lock()
@@ -409,7 +416,7 @@ func (m *Monitor) call(ctx context.Context, send func(context.Context) error) er
 
 // Get implements Bucket.
 func (m *Monitor) Get(ctx context.Context, key string, known Version, opts ...Option) (data []byte, info Info, err error) {
-	err = m.call(ctx, func(ctx context.Context) (err error) {
+	err = m.call(ctx, "store.get", key, func(ctx context.Context) (err error) {
 		begun, leave := time.Now(), m.backlog.enter(&m.backlog.gets)
 		defer func() { leave(err) }()
 		data, info, err = m.inner.Get(ctx, key, known, opts...)
@@ -424,17 +431,17 @@ func (m *Monitor) ReadAt(ctx context.Context, key string, dst []byte, offset int
 	if len(dst) == 0 {
 		return nil
 	}
-	return m.call(ctx, func(ctx context.Context) error { return m.inner.ReadAt(ctx, key, dst, offset, opts...) })
+	return m.call(ctx, "store.read", key, func(ctx context.Context) error { return m.inner.ReadAt(ctx, key, dst, offset, opts...) })
 }
 
 // Put implements Bucket.
 func (m *Monitor) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error {
-	return m.call(ctx, func(ctx context.Context) error { return m.inner.Put(ctx, key, body, size, opts...) })
+	return m.call(ctx, "store.put", key, func(ctx context.Context) error { return m.inner.Put(ctx, key, body, size, opts...) })
 }
 
 // Swap implements Bucket.
 func (m *Monitor) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
-	err = m.call(ctx, func(ctx context.Context) (err error) {
+	err = m.call(ctx, "store.swap", key, func(ctx context.Context) (err error) {
 		leave := m.backlog.enter(&m.backlog.swaps)
 		defer func() { leave(err) }()
 		version, err = m.inner.Swap(ctx, key, old, body, opts...)
@@ -445,7 +452,7 @@ func (m *Monitor) Swap(ctx context.Context, key string, old Version, body []byte
 
 // List implements Bucket.
 func (m *Monitor) List(ctx context.Context, prefix, after string, limit int) (found []Info, err error) {
-	err = m.call(ctx, func(ctx context.Context) (err error) {
+	err = m.call(ctx, "store.list", prefix, func(ctx context.Context) (err error) {
 		found, err = m.inner.List(ctx, prefix, after, limit)
 		return err
 	})
@@ -457,12 +464,12 @@ func (m *Monitor) Delete(ctx context.Context, keys ...string) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return m.call(ctx, func(ctx context.Context) error { return m.inner.Delete(ctx, keys...) })
+	return m.call(ctx, "store.delete", keys[0], func(ctx context.Context) error { return m.inner.Delete(ctx, keys...) })
 }
 
 // Uploads implements Bucket.
 func (m *Monitor) Uploads(ctx context.Context, prefix string) (found []Upload, err error) {
-	err = m.call(ctx, func(ctx context.Context) (err error) {
+	err = m.call(ctx, "store.uploads", prefix, func(ctx context.Context) (err error) {
 		found, err = m.inner.Uploads(ctx, prefix)
 		return err
 	})
@@ -471,5 +478,5 @@ func (m *Monitor) Uploads(ctx context.Context, prefix string) (found []Upload, e
 
 // Abort implements Bucket.
 func (m *Monitor) Abort(ctx context.Context, upload Upload) error {
-	return m.call(ctx, func(ctx context.Context) error { return m.inner.Abort(ctx, upload) })
+	return m.call(ctx, "store.abort", upload.Key, func(ctx context.Context) error { return m.inner.Abort(ctx, upload) })
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/credit"
@@ -34,6 +35,8 @@ type Config struct {
 	// GuardFork returns once a fork's files are safe from other repositories' sweeps. No push
 	// to a fork is submitted before it has succeeded, so if it is nil, they are all refused.
 	GuardFork func(context.Context, wal.Repo) error
+	// Tracer may be nil.
+	Tracer trace.Tracer
 	// SharedHooks, unless nil, returns those that are to be told of new events.
 	SharedHooks func(context.Context) ([]wal.SharedHook, error)
 }
@@ -90,7 +93,7 @@ func New(reading replica.Config, config Config) *Set {
 	peers, watchdog := s.Peers()
 	s.peers = peers
 	s.commits = commit.New(commit.Config{
-		Bucket: s.storage, Level: config.Level, Peers: peers, Watchdog: watchdog, Log: reading.Log, Metrics: reading.Metrics,
+		Bucket: s.storage, Level: config.Level, Peers: peers, Watchdog: watchdog, Log: reading.Log, Metrics: reading.Metrics, Tracer: config.Tracer,
 		OnRecord: s.SpreadRecord, OnStored: s.KeepRecord, OnCommit: s.committed, OnRival: s.SpreadOwnHead,
 	})
 	return s

@@ -54,6 +54,9 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 	if err := p.check(ctx, base, e, s.Beginning); err != nil {
 		return wal.Verdict{}, err
 	}
+	if isStack := e.Push != nil && e.Push.Stack != nil; e.Format >= wal.Format9 && e.MakesEvent() && !isStack {
+		e.RequestName = phase.RequestID(ctx) // A stack's landings have their own.
+	}
 	if err := p.pause.await(ctx, e, s.HoldUntil); err != nil {
 		return wal.Verdict{}, err
 	}

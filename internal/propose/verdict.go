@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -59,6 +60,9 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	unanswered, answered := context.WithCancel(deciding)
 	defer answered()
 	timeline := phase.Of(ctx)
+	if span := timeline.SpanContext(); span.IsValid() {
+		sending = trace.ContextWithSpanContext(sending, span)
+	}
 	var answeredAt atomic.Pointer[time.Time]
 	defer func() {
 		if at := answeredAt.Load(); at != nil {

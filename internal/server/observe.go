@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.opentelemetry.io/otel/trace"
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/base/phase"
@@ -62,8 +63,9 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 		r.Header.Set(requestIDHeader, id)
 	}
 	w.Header().Set(requestIDHeader, id)
-	ctx := context.WithValue(r.Context(), requestIDKey{}, id)
+	ctx := phase.WithRequestID(r.Context(), id)
 	phase.Of(ctx).Note(slog.String("kind", kind))
+	trace.SpanFromContext(ctx).SetName(kind)
 	ctx = bucket.WithCaller(ctx, priorityOf(kind, r))
 	done := o.storage.Watch()
 	defer done()
@@ -133,15 +135,13 @@ func (r *statusRecorder) WriteHeader(status int) {
 // Unwrap lets an http.ResponseController reach the connection.
 func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
-type requestIDKey struct{}
-
 // WithRequestIDs adds the request's id to each record that is logged for one.
 func WithRequestIDs(h slog.Handler) slog.Handler { return requestIDs{h} }
 
 type requestIDs struct{ slog.Handler }
 
 func (h requestIDs) Handle(ctx context.Context, record slog.Record) error {
-	if id, ok := ctx.Value(requestIDKey{}).(string); ok {
+	if id := phase.RequestID(ctx); id != "" {
 		record.AddAttrs(slog.String("request", id))
 	}
 	return h.Handler.Handle(ctx, record)

@@ -113,7 +113,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 		}
 	}
 	web.Handler = guard.Handler(web.Handler)
-	if s.AccessLog != nil {
+	if s.AccessLog != nil || s.Traces != nil {
 		web.Handler = s.logAccess(web.Handler)
 	}
 	listener = s.flow.Listener(listener)

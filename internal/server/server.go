@@ -61,6 +61,7 @@ import (
 	"kedge.dev/kedge/internal/server/lfs"
 	"kedge.dev/kedge/internal/server/revocation"
 	"kedge.dev/kedge/internal/server/smarthttp"
+	"kedge.dev/kedge/internal/server/tracing"
 	"kedge.dev/kedge/internal/server/webhook"
 )
 
@@ -133,6 +134,8 @@ type Config struct {
 	Log *slog.Logger
 	// AccessLog may be nil.
 	AccessLog *slog.Logger
+	// Traces may be nil too.
+	Traces *tracing.Traces
 }
 
 // A server is the running parts.
@@ -343,6 +346,7 @@ func (s *server) assemble(others peers) {
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
 	}, propose.Config{
 		Level:     s.level,
+		Tracer:    s.Traces.Tracer(),
 		Serving:   s.Listener != nil,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.maintenance.Forks.Guard(ctx, repo) },
 		SharedHooks: func(ctx context.Context) ([]wal.SharedHook, error) {

@@ -84,13 +84,16 @@ type Timeline struct {
 	spent   [len(names)]time.Duration
 	counted time.Duration
 	notes   []slog.Attr
+	// spans is nil unless the request is sampled.
+	spans *spans
 }
 
 type key struct{}
 
 // Start returns the context of a request that has already waited for a processor for some time.
+// If ctx has a span that is recorded, the phases go under it.
 func Start(ctx context.Context, queued time.Duration) (context.Context, *Timeline) {
-	t := &Timeline{begun: time.Now().Add(-queued), counted: queued}
+	t := &Timeline{begun: time.Now().Add(-queued), counted: queued, spans: spansOf(ctx)}
 	t.spent[Admission.first()], t.spent[OnProcessor.first()] = queued, queued
 	return context.WithValue(ctx, key{}, t), t
 }
@@ -134,6 +137,7 @@ func (t *Timeline) change(p Phase, by int32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.countLocked()
+	t.traceLocked(p)
 	for ; p != 0; p &= p - 1 {
 		i := p.first()
 		t.open[i] += by

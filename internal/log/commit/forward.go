@@ -118,7 +118,7 @@ func (s *Service) deliverFrom(ctx context.Context, first route, p parcel, known 
 			continue
 		}
 		s.metrics.failovers.Inc()
-		s.logFailover.Do(func() { s.config.Log.Info("committer failed", "repo", repo, "committer", d.by.Name, "error", d.err) })
+		s.logFailover.Do(func() { s.explainFailover(repo, d) })
 		if d.by == self {
 			return d
 		}
@@ -128,6 +128,23 @@ func (s *Service) deliverFrom(ctx context.Context, first route, p parcel, known 
 		}
 		awaited = s.nextCommitter(repo, failed)
 		try(awaited)
+	}
+}
+
+// explainFailover blames a committer only if this server has no sign that the fault is elsewhere.
+func (s *Service) explainFailover(repo wal.Repo, d delivery) {
+	log := s.config.Log.With("repo", repo, "error", d.err)
+	stalled, hasStalled := errors.AsType[stall](d.err)
+	silent := errors.Is(d.err, errSilent) || errors.Is(d.err, cluster.ErrUnreachable) || (hasStalled && !stalled.answers)
+	switch {
+	case d.by == s.config.Peers.Self(), s.storage.SinceOutage() < forwardTimeout, stalled.storeTime >= 2*slowWrite:
+		log.Info("commits are waiting for the store")
+	case !silent:
+		log.Info("the committer answers, but is waiting for the store; trying the next server", "committer", d.by.Name)
+	case s.config.Watchdog.Strained():
+		log.Info("this server is too busy to tell whether the committer answers; trying the next server")
+	default:
+		log.Info("the committer does not answer this server; trying the next", "committer", d.by.Name)
 	}
 }
 
@@ -141,7 +158,7 @@ func (s *Service) attempt(ctx context.Context, r route, p parcel, known Head, re
 		if p.stored != nil && head.Known() {
 			s.metrics.stored.Inc()
 		} else if p.stored != nil && err == nil {
-			head, err = s.call(ctx, r, parcel{proposals: p.proposals}, known, doubt)
+			head, err = s.call(ctx, r, parcel{proposals: p.proposals, parents: p.parents}, known, doubt)
 		}
 		return err
 	})
@@ -153,7 +170,7 @@ func (s *Service) call(ctx context.Context, r route, p parcel, known Head, doubt
 	if r.to != s.config.Peers.Self() {
 		return s.forward(ctx, commitCall, r, p, known, doubt)
 	}
-	head, err := s.commit(ctx, r.repo, known, p.requests(local)...)
+	head, err := s.commitParcel(ctx, r.repo, known, p, local)
 	if err == nil {
 		s.noteAnswer(r, head)
 	}
@@ -321,7 +338,7 @@ func (s *Service) serveCommit(ctx context.Context, _ cluster.Member, body []byte
 	if err := s.storeOf(repo, bucket.HedgeIf(true)).screenForks(ctx, p.proposals); err != nil {
 		return nil, err
 	}
-	head, err := s.commit(ctx, repo, known, p.requests(forwarded)...)
+	head, err := s.commitParcel(ctx, repo, known, p, forwarded)
 	return answerOf(head, p), err
 }
 
@@ -355,11 +372,11 @@ func parseAnswer(answer []byte, p parcel) (Head, error) {
 }
 
 // commitCallOf returns three fields, and then any proposals: the repository, the head, and any stored record.
-// A timed call has an empty field before those.
+// A timed call has an empty field and its parents before those.
 func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {
 	var start, stored []byte
 	if p.timed {
-		start = wal.AppendField(nil, nil)
+		start = wal.AppendField(wal.AppendField(nil, nil), p.parents)
 	}
 	if p.stored != nil {
 		stored, p.proposals = p.stored.Encode(), nil
@@ -372,8 +389,11 @@ func commitCallOf(repo wal.Repo, known Head, p parcel) []byte {
 }
 
 func parseCommitCall(body []byte) (repo wal.Repo, known Head, p parcel, err error) {
-	if first, rest, err := wal.CutField(body); err == nil && len(first) == 0 {
-		p.timed, body = true, rest
+	if first, rest, errFirst := wal.CutField(body); errFirst == nil && len(first) == 0 {
+		p.timed = true
+		if p.parents, body, err = wal.CutField(rest); err != nil {
+			return repo, known, p, err
+		}
 	}
 	var fields [3][]byte
 	for i := range fields {

@@ -58,6 +58,12 @@ type parcel struct {
 	stored *wal.StoredRecord
 	// timed asks for [Head.Held] in the answer. A server that cannot read format 9 would refuse the call.
 	timed bool
+	// parents goes only with a timed call.
+	parents parents
+}
+
+func alone(ctx context.Context, p wal.Proposal) parcel {
+	return parcel{proposals: []wal.Proposal{p}, parents: parents(nil).with(ctx)}
 }
 
 func (p parcel) requests(from origin) (requests []*request) {
@@ -87,6 +93,7 @@ type outbox struct {
 // A gathering is proposals that will share a parcel. Its delivery is set when done is closed.
 type gathering struct {
 	proposals []wal.Proposal
+	parents   parents
 	bytes     int
 	// generation is the latest of theirs.
 	generation wal.Generation
@@ -126,9 +133,9 @@ func (s *Service) Submit(ctx context.Context, repo wal.Repo, p wal.Proposal, kno
 
 // send returns once the proposal's parcel has been delivered.
 func (s *Service) send(ctx context.Context, repo wal.Repo, box *outbox, p wal.Proposal, known Head) delivery {
-	g := s.gather(repo, box, p, known)
+	g := s.gather(ctx, repo, box, p, known)
 	if g == nil {
-		return s.deliver(ctx, repo, parcel{proposals: []wal.Proposal{p}}, known)
+		return s.deliver(ctx, repo, alone(ctx, p), known)
 	}
 	defer g.release()
 	select {
@@ -170,7 +177,7 @@ func (s *Service) gathererFor(repo wal.Repo, p wal.Proposal) (cluster.Member, bo
 func (s *Service) sendToGatherer(ctx context.Context, r route, p wal.Proposal) Head {
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
-	head, _ := s.forward(ctx, gatherCall, r, parcel{proposals: []wal.Proposal{p}}, Head{}, func(error) { leave() }) // With an error it is unknown.
+	head, _ := s.forward(ctx, gatherCall, r, alone(ctx, p), Head{}, func(error) { leave() }) // With an error it is unknown.
 	return head
 }
 
@@ -179,6 +186,9 @@ func (s *Service) serveGather(ctx context.Context, _ cluster.Member, body []byte
 	repo, _, p, err := parseCommitCall(body)
 	if err != nil || len(p.proposals) != 1 {
 		return nil, errors.Join(errors.New("malformed call to a gatherer"), err)
+	}
+	if traced := p.parents.under(ctx); len(traced) > 0 {
+		ctx = traced[0]
 	}
 	box, leave := s.enter(repo, p.proposals[0])
 	defer leave()
@@ -212,7 +222,7 @@ func (s *Service) enter(repo wal.Repo, p wal.Proposal) (_ *outbox, leave func())
 }
 
 // gather adds a proposal to the parcel that leaves next, and returns that, unless it is to go alone.
-func (s *Service) gather(repo wal.Repo, box *outbox, p wal.Proposal, known Head) *gathering {
+func (s *Service) gather(ctx context.Context, repo wal.Repo, box *outbox, p wal.Proposal, known Head) *gathering {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Pushes end in waves, after which few are under way. In a fast log those that follow would fill the index.
@@ -231,6 +241,7 @@ func (s *Service) gather(repo wal.Repo, box *outbox, p wal.Proposal, known Head)
 	g := box.next
 	g.waiting.Add(1)
 	g.proposals = append(g.proposals, p)
+	g.parents = g.parents.with(ctx)
 	g.bytes += len(p.Bytes)
 	g.generation = max(g.generation, p.Generation)
 	if known.Known() {
@@ -255,7 +266,7 @@ func (s *Service) dispatch(repo wal.Repo, box *outbox, g *gathering) {
 
 // seal writes the record of proposals that are many or large. If that fails, they go as they are.
 func (s *Service) seal(repo wal.Repo, g *gathering) parcel {
-	p := parcel{proposals: g.proposals}
+	p := parcel{proposals: g.proposals, parents: g.parents}
 	isCrowd := len(g.proposals) >= wal.MinStoredEntries && g.proposals[0].Lead >= fastLead
 	if g.bytes < wal.MinStoredBytes && !isCrowd && !slices.ContainsFunc(g.proposals, isHeavy) {
 		return p

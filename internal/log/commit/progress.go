@@ -42,6 +42,17 @@ type progress struct {
 	stalled, callTime time.Duration
 }
 
+// A stall is why a committer was left.
+type stall struct {
+	lasted, storeTime time.Duration
+	// answers says that the committer has told of it.
+	answers bool
+}
+
+func (s stall) Error() string {
+	return fmt.Sprintf("no progress for %v, where the store takes %v from here", s.lasted.Round(time.Millisecond), s.storeTime.Round(time.Millisecond))
+}
+
 // watchProgress calls doubt once a committer has stalled, but not before least has passed, nor after stop.
 func (s *Service) watchProgress(ctx context.Context, least time.Duration, r route, doubt func(error)) (stop func() bool) {
 	sent := time.Now()
@@ -58,7 +69,7 @@ func (s *Service) watchProgress(ctx context.Context, least time.Duration, r rout
 				if p.callTime >= max(s.config.Watchdog.Stretch(2*slowWrite), stallTrials*own) {
 					s.shun(r)
 				}
-				doubt(fmt.Errorf("no progress for %v, where the store takes %v from here", p.stalled.Round(time.Millisecond), own.Round(time.Millisecond)))
+				doubt(stall{p.stalled, own, err == nil})
 				return
 			}
 			wait = max(allowed-p.stalled, retryPause)

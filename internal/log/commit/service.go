@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -54,6 +55,8 @@ type Config struct {
 	Watchdog *cluster.Watchdog
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// Tracer may be nil.
+	Tracer trace.Tracer
 	// OnRecord is called for each record as it is sent to the bucket, so that replicas can
 	// have it by the time it is committed, if it ever is.
 	OnRecord func(repo wal.Repo, key string, data []byte)
@@ -149,7 +152,7 @@ func (s *Service) Leading(repo wal.Repo) bool {
 
 // commit hands requests to this server's own committer, and returns a head that includes them all.
 func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, requests ...*request) (latest Head, err error) {
-	arrived, done := time.Now(), make(chan result, len(requests))
+	done := make(chan result, len(requests))
 	for _, r := range requests {
 		r.ctx = ctx
 		r.done = done
@@ -178,7 +181,6 @@ func (s *Service) commit(ctx context.Context, repo wal.Repo, known Head, request
 			return Head{}, s.ctx.Err()
 		}
 	}
-	latest.held = time.Since(arrived)
 	return latest, nil
 }
 

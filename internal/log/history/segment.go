@@ -249,7 +249,7 @@ func (w *segmentWriter) endPage(key []byte, start int) page {
 func Size(events []wal.Event) (size int64) {
 	const eventBytes, updateBytes, landedBytes = 24, 72, 72
 	for _, e := range events {
-		size += int64(eventBytes + len(e.Actor) + len(e.Agent) + landedBytes*len(e.Landed))
+		size += int64(eventBytes + len(e.Actor) + len(e.Agent) + len(e.RequestName) + landedBytes*len(e.Landed))
 		for _, u := range e.Updates {
 			size += int64(updateBytes + len(u.Name))
 		}

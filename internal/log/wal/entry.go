@@ -48,6 +48,8 @@ type Entry struct {
 	// Actor is the subject of the proposer's token, and Agent its agent. No verdict depends on the agent.
 	Actor string `cbor:"4,keyasint,omitempty"`
 	Agent string `cbor:"21,keyasint,omitempty"`
+	// RequestName is what the logs of the proposer call the request. It is only shown, and is set from format 9 on.
+	RequestName string `cbor:"73,keyasint,omitempty"`
 	// Seen is a time mark for a position of the log that After identifies.
 	Seen TimeMark `cbor:"5,keyasint,omitzero"`
 	// Dates are of that log too.

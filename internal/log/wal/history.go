@@ -15,13 +15,14 @@ import (
 // as well as new, so the refs at an earlier position are the present refs with
 // the later events undone. No old checkpoint or record has to be kept for that.
 type Event struct {
-	Position   Position  `cbor:"1,keyasint"`
-	Kind       EventKind `cbor:"2,keyasint,omitempty"`
-	UnixMillis int64     `cbor:"3,keyasint"`
-	Actor      string    `cbor:"4,keyasint,omitempty"`
-	Agent      string    `cbor:"8,keyasint,omitempty"`
-	Updates    []Update  `cbor:"5,keyasint,omitempty"`
-	Options    []string  `cbor:"6,keyasint,omitempty"`
+	Position    Position  `cbor:"1,keyasint"`
+	Kind        EventKind `cbor:"2,keyasint,omitempty"`
+	UnixMillis  int64     `cbor:"3,keyasint"`
+	Actor       string    `cbor:"4,keyasint,omitempty"`
+	Agent       string    `cbor:"8,keyasint,omitempty"`
+	RequestName string    `cbor:"73,keyasint,omitempty"`
+	Updates     []Update  `cbor:"5,keyasint,omitempty"`
+	Options     []string  `cbor:"6,keyasint,omitempty"`
 	// Landed is the landings that moved the branch, in order, if the push was a [Stack].
 	Landed []Landed `cbor:"7,keyasint,omitempty"`
 	Check  *Check   `cbor:"9,keyasint,omitempty"`
@@ -55,7 +56,7 @@ func (s *State) Events() []Event { return s.events.items }
 
 func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis = s.Position, e.UnixMillis
-	event.Actor, event.Agent = e.Actor, e.Agent
+	event.Actor, event.Agent, event.RequestName = e.Actor, e.Agent, e.RequestName
 	s.events.push(event)
 	if e.Format >= Format9 && s.Gate.SuccessorsFrom == 0 {
 		s.Gate.SuccessorsFrom = s.Position

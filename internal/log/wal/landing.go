@@ -63,6 +63,8 @@ type NoChange struct {
 type Landed struct {
 	Actor string `cbor:"10,keyasint,omitempty"`
 	Agent string `cbor:"14,keyasint,omitempty"`
+	// RequestName is as in an [Entry].
+	RequestName string `cbor:"73,keyasint,omitempty"`
 	// Source is zero for a commit that the server made from edits.
 	Source git.ID `cbor:"11,keyasint,omitzero"`
 	// New is the branch's value after the landing.

@@ -32,7 +32,9 @@ type Event struct {
 	Time     time.Time    `json:"time"`
 	Actor    string       `json:"actor"`
 	Agent    string       `json:"agent,omitempty"`
-	Updates  []Update     `json:"updates,omitempty"`
+	// RequestName is the X-Request-Id of the request that made it.
+	RequestName string   `json:"request,omitempty"`
+	Updates     []Update `json:"updates,omitempty"`
 	// Created says that a push or a restore has made the repository, which then has no event of the kind "create".
 	Created bool `json:"created,omitempty"`
 	// Omitted counts the wanted updates of a restore that are beyond the size of any push.
@@ -47,8 +49,9 @@ type Event struct {
 
 // A Landing is one change that was landed on a branch.
 type Landing struct {
-	Actor string `json:"actor"`
-	Agent string `json:"agent,omitempty"`
+	Actor       string `json:"actor"`
+	Agent       string `json:"agent,omitempty"`
+	RequestName string `json:"request,omitempty"`
 	// Source is absent for a commit that was made through the API.
 	Source  git.ID   `json:"source,omitzero"`
 	New     git.ID   `json:"new"`
@@ -113,7 +116,7 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	p.scanned++
 	event := Event{
 		Position: e.Position, Kind: eventKinds[e.Kind], Time: time.UnixMilli(e.UnixMillis).UTC(),
-		Actor: e.Actor, Agent: e.Agent, Options: slices.Clone(e.Options),
+		Actor: e.Actor, Agent: e.Agent, RequestName: e.RequestName, Options: slices.Clone(e.Options),
 		Created: e.Position == p.Born && (e.Kind == wal.EventPush || e.Kind == wal.EventRestore),
 	}
 	kept := 0
@@ -138,6 +141,9 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 		event.Landings = append(event.Landings, Landing(l))
 		options = append(options, l.Options...)
 		p.updates++
+	}
+	if len(e.Landed) == 1 {
+		event.RequestName = e.Landed[0].RequestName
 	}
 	for _, option := range options {
 		p.textBytes += len(option)

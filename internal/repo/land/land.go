@@ -33,6 +33,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
@@ -291,6 +292,9 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	o := l.newOrder(t.Repo(), r)
 	o.file = offer.File()
 	o.Landing.Actor, o.Landing.Agent = r.Grant.Subject, r.Grant.Agent
+	if t.Format() >= wal.Format9 {
+		o.Landing.RequestName = phase.RequestID(ctx)
+	}
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
 		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s)); err != nil {
@@ -331,6 +335,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	case receipt.Verdict.Code != wal.Accepted:
 		return Result{}, RefusalOf(receipt)
 	}
+	phase.Of(ctx).Note(slog.Uint64("position", uint64(receipt.Verdict.Position)))
 	// Below format 9 the log does not say, and the trial's word stands. So it does for a repeat, whose stacker may have yet
 	// to learn of a raise: only a rewrite of the branch could have let that land, and it would then have been refused.
 	isRepeat := result.NoChange != nil && !result.NoChange.LandedAs.IsZero()

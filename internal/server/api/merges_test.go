@@ -38,7 +38,7 @@ func TestMergesHaveKeysAndDryRuns(t *testing.T) {
 	equal(t, "the tree", get[CommitAt](here, "%s/commits/main", web).Tree, dry.Tree)
 	event := get[Events](here, "%s/events?after=%d", web, landed.Position-1).Events[0]
 	equal(t, "the event", fmt.Sprint(event.Updates, event.Landings),
-		fmt.Sprintf("[{refs/heads/main %s %s false []}] [{%s  %s %[2]s [why]}]", tip.ID, landed.ID, event.Actor, topic.ID))
+		fmt.Sprintf("[{refs/heads/main %s %s false []}] [{%s  %s %s %[2]s [why]}]", tip.ID, landed.ID, event.Actor, event.RequestName, topic.ID))
 
 	here.commit("main", "README", "theirs\n")
 	here.commit("topic", "topic", "later")
