@@ -172,6 +172,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Abort no upload for its age, and read the store's rules](decisions/no-abort-by-a-clock.md)
 1. [Stored bytes are read on demand, through one cache](decisions/one-cache.md)
 1. [One connection to each peer, inside TLS](decisions/peer-calls.md)
+1. [A request's time is cut twice, and its trace is made from that](decisions/phases.md)
 1. [Waiting by progress, not by the clock](decisions/progress.md)
 1. [A copy takes no server or write until it is promoted](decisions/promote.md)
 1. [A remote server takes no role](decisions/remote-servers.md)
