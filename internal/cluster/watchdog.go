@@ -228,6 +228,12 @@ func (w *Watchdog) Late(member Member) bool {
 	return w.untilLate(member) <= 0 && w.sinceHeard(member) > latePingTime
 }
 
+// Overdue is [Watchdog.Late] without the allowance for a fleet that is slow. It is a reason to look elsewhere, but not to leave.
+func (w *Watchdog) Overdue(member Member) bool {
+	sent, ok := w.pinged.Load(member.Name)
+	return ok && time.Since(sent.(time.Time)) >= latePingTime && w.sinceHeard(member) > latePingTime
+}
+
 // untilLate counts from the ping that is under way, or else from now.
 func (w *Watchdog) untilLate(member Member) time.Duration {
 	if sent, ok := w.pinged.Load(member.Name); ok {

@@ -238,7 +238,7 @@ func (s *Service) nextCommitter(repo wal.Repo, tried []cluster.Member) cluster.M
 			return s.config.Peers.Self()
 		case slices.Contains(tried, m):
 			failed++
-		case !late && !shunned:
+		case !late && !shunned && !s.isReplaced(route{repo, m}):
 			return m
 		}
 	}
@@ -260,6 +260,9 @@ func (s *Service) forward(ctx context.Context, call string, r route, p parcel, k
 		watch = s.config.Watchdog.WatchClosely
 	}
 	defer watch(to, func() { doubt(errSilent) })()
+	if call == commitCall {
+		defer s.watchForSuccessor(ctx, r, func() { doubt(errSilent) })()
+	}
 
 	reply, err := s.config.Peers.Call(ctx, to, call, body)
 	if err != nil {

@@ -64,3 +64,30 @@ func TestServerThatIsCutOffDoesNotWaitForEachPeerInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestServerWhosePingsWereSlowFollowsThoseWhoHaveLeftACommitterButIsNotTheFirst(t *testing.T) {
+	for _, othersLeft := range []bool{true, false} {
+		inWorld(t, 3, func(w *world) {
+			paused, next, s := w.servers[0], w.servers[1], w.servers[2]
+			s.pingTime.Store(int64(1500 * time.Millisecond))
+			for i := 0; s.config.Watchdog.Stretch(time.Second) < 16*time.Second; i++ {
+				s.config.Watchdog.Alive(w.servers[i%2].self)
+				time.Sleep(2 * time.Second)
+			}
+			s.pingTime.Store(0)
+			s.suspected.Clear()
+			paused.silent.Store(true)
+			if othersLeft {
+				defer next.keepBusy()()
+			}
+			begun := time.Now()
+			s.submit(newProposal())
+			if took := time.Since(begun); (took < 400*time.Millisecond) != othersLeft {
+				t.Errorf("others have left: %v; the push took %v", othersLeft, took)
+			}
+			if othersLeft && s.nextCommitter(testRepo, nil) != next.self {
+				t.Error("its next push would wait too")
+			}
+		})
+	}
+}

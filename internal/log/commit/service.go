@@ -82,7 +82,9 @@ type Service struct {
 	// hinted has the routes on which a head was sent within linger.
 	hinted sync.Map
 	// shunned has the routes to committers that are passed over.
-	shunned     sync.Map
+	shunned sync.Map
+	// replaced has the routes to committers whose successors were lately found to lead.
+	replaced    sync.Map
 	questions   singleflight.Group
 	trials      trials
 	guesses     *rate.Limiter
@@ -114,6 +116,7 @@ func New(config Config) *Service {
 	config.Peers.Handle(gatherCall, s.serveGather)
 	config.Peers.Handle(warnCall, s.serveWarning)
 	config.Peers.Handle(progressCall, s.serveProgress)
+	config.Peers.Handle(leadingCall, s.serveLeading)
 	return s
 }
 

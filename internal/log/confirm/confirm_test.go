@@ -413,3 +413,17 @@ func TestServerJustBeyondItsShareDoesNotWaitForAPeerThatStalls(t *testing.T) {
 		}
 	})
 }
+
+func TestServerAsksTheRootItselfUnlessItNeedsTwiceItsShare(t *testing.T) {
+	const servers, share = 2 * groupSize, 4
+	inWorld(t, servers, func(w *world) {
+		s, leader := w.servers[0], w.servers[groupSize-1]
+		s.service.config.DirectReads = share * servers
+		for i := range 2*share + 1 {
+			s.sees(0)
+			if calls := leader.calls.Load(); calls != int64(i/(2*share)) {
+				t.Errorf("after %d reads its group's leader has had %d calls", i+1, calls)
+			}
+		}
+	})
+}

@@ -23,6 +23,7 @@ const (
 	// The servers, from the last-ranked up, form groups of groupSize. Each asks the first of
 	// its group, who asks the first of all: the root. So one server reads for 400, and none
 	// is called by more than 40. The last-ranked have least else to do for the repository.
+	// But one that is only just beyond its share asks the root itself. All of those together call it no more often than they read.
 	groupSize = 20
 	maxHops   = 2
 	// outsideShare, in place of a number of hops, is for a read that no peer may make, and that so takes nothing from those that one may.
@@ -42,8 +43,8 @@ const (
 	shareParts = 5
 	// But a server of a large fleet gets its few requests in clumps, and may make the loopReads of two pushes and a fetch together.
 	loopReads = 8
-	// A read through two peers takes up to detourTime longer than one's own, if neither has stalled.
-	detourTime = 15 * time.Millisecond
+	// A read through the root takes up to detourTime longer than one's own, unless that has stalled.
+	detourTime = 10 * time.Millisecond
 	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
@@ -98,8 +99,11 @@ func partOf(share int) int { return max((share+shareParts-1)/shareParts, loopRea
 func (r *router) withinShare() bool {
 	share := r.share()
 	isLeft := r.direct.count() < share && r.direct.inLastPart() < partOf(share)
-	return isLeft && (r.all.count()/2 < share || time.Since(r.lastDirect) >= maxTrust)
+	return isLeft && (r.isLight() || time.Since(r.lastDirect) >= maxTrust)
 }
+
+// isLight is true of a server that needs less than twice its share.
+func (r *router) isLight() bool { return r.all.count()/2 < r.share() }
 
 // gap returns the least time between the last read and one that may pass through so many peers.
 func (r *router) gap(hops, inFlight int) time.Duration {
@@ -160,7 +164,7 @@ func (r *router) choose(hops int) (route, bool) {
 	self, root := r.config.Peers.Self(), len(rank)-1
 	place := root - slices.Index(rank, self)
 	via := route{peer: rank[root], timeout: r.config.Watchdog.Stretch(patience) + min(2*r.readTime, time.Second)}
-	if hops == maxHops && place > groupSize && place%groupSize != 0 {
+	if hops == maxHops && place > groupSize && place%groupSize != 0 && !r.isLight() {
 		via.peer = rank[root-(place-place%groupSize)]
 		via.hops = 1
 		via.timeout *= maxHops
@@ -190,7 +194,7 @@ type reply struct {
 // overtakeLocked sends a read of this server's own if one through peers is overdue, so that a peer's stall is not its too.
 // A server that needs twice its share only waits: many would turn to the bucket together.
 func (r *Reader) overtakeLocked(read *Read) (stop func() bool) {
-	if r.lastAnswer.took == 0 || r.router.all.count()/2 >= r.router.share() {
+	if r.lastAnswer.took == 0 || !r.router.isLight() {
 		return func() bool { return false }
 	}
 	return time.AfterFunc(r.lastAnswer.took+detourTime, func() {
