@@ -3,7 +3,6 @@ package pack
 import (
 	"cmp"
 	"context"
-	"io"
 	"sync"
 	"sync/atomic"
 
@@ -14,14 +13,14 @@ import (
 
 const (
 	// A join reads ahead by as much as its client turns out to need, within these bounds. A connection to the store
-	// brings about 90 MB/s, so a fast client needs a dozen reads at once, and stock Git one or two.
+	// brings about 90 MB/s, so a fast client needs two dozen reads at once, and stock Git one or two.
 	minAheadBytes = 2 * BlockBytes
 	maxAheadBytes = 32 << 20
 	// allAheadBytes is shared by the joins that are waiting. If the store is slow they all are, and more would not help.
 	allAheadBytes = 4 * maxAheadBytes
 	// One read is a part in readsAhead of that, up to maxReadBytes.
 	readsAhead   = 4
-	maxReadBytes = 2 << 20
+	maxReadBytes = 1 << 20
 
 	readingAhead = "reading ahead"
 )
@@ -43,14 +42,14 @@ type Prefix struct {
 // EntriesEnd returns where the last entry of an open pack ends.
 func (f *File) EntriesEnd() int64 { return f.rowsStart - int64(f.Hash().Size()) }
 
-// Join writes entries as they are stored, and reads no row. A pack that is not all in memory needs a [Passing] source.
-func Join(ctx context.Context, w io.Writer, prefixes []Prefix) error {
+// Join passes entries to write as they are stored, in pieces of any length, and reads no row. A pack that is not all in memory needs a [Passing] source.
+func Join(ctx context.Context, prefixes []Prefix, write func(piece []byte) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	j := &joiner{ctx: phase.Aside(ctx), timeline: phase.Of(ctx), meter: cost.Of(ctx), unread: prefixes, aheadBytes: minAheadBytes}
 	defer j.meter.Release(readingAhead)
 	defer j.reads.Wait()
 	defer cancel()
-	for w = cost.Writer(ctx, w); ; {
+	for {
 		if err := j.readAhead(); err != nil || len(j.queue) == 0 {
 			return err
 		}
@@ -59,7 +58,7 @@ func Join(ctx context.Context, w io.Writer, prefixes []Prefix) error {
 		if err := cmp.Or(next.err, ctx.Err()); err != nil {
 			return err
 		}
-		if _, err := w.Write(next.entries); err != nil {
+		if err := write(next.entries); err != nil {
 			return err
 		}
 		j.queue[0] = nil

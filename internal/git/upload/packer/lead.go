@@ -160,7 +160,7 @@ func (l *lead) write(out *stream) error {
 	for i, f := range l.Files {
 		var err error
 		if l.had[i].IsEmpty() {
-			err = pack.Join(l.ctx, out, []pack.Prefix{{File: f, End: f.EntriesEnd()}})
+			err = out.join(l.ctx, []pack.Prefix{{File: f, End: f.EntriesEnd()}})
 		} else {
 			err = l.writeRows(out, f, roaring.Flip(l.had[i], 0, uint64(f.Len())))
 		}

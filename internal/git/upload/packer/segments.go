@@ -209,7 +209,7 @@ func (n *join) write(w io.Writer) error {
 			if err := first.write(out); err != nil {
 				return err
 			}
-			if err := pack.Join(n.ctx, out, prefixes); err != nil {
+			if err := out.join(n.ctx, prefixes); err != nil {
 				return err
 			}
 			return rest.write(out)

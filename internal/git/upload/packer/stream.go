@@ -2,15 +2,22 @@ package packer
 
 import (
 	"bufio"
+	"context"
 	"io"
+	"sync"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/bufpool"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
-// hashBytes is how much is gathered for the trailer's hash, which is slow on small pieces.
-const hashBytes = 2 << 10
+const (
+	// hashBytes is how much is gathered for the trailer's hash, which is slow on small pieces.
+	hashBytes = 2 << 10
+	// Stored pieces of besideBytes are hashed while they are sent. Only a fast client gets such long ones.
+	besideBytes = 512 << 10
+)
 
 var hashBuffers = bufpool.Pool[bufio.Writer]{New: func() *bufio.Writer { return bufio.NewWriterSize(nil, hashBytes) }}
 
@@ -21,7 +28,7 @@ func writePack(hash git.Hash, w io.Writer, count int, write func(*stream) error)
 	defer hashBuffers.Put(h)
 	defer h.Reset(nil)
 
-	out := &stream{w: h}
+	out := &stream{w: h, sum: sum, client: w}
 	_, err := out.Write(pack.AppendPackHeader(out.header[:0], count))
 	if err == nil {
 		err = write(out)
@@ -37,14 +44,36 @@ func writePack(hash git.Hash, w io.Writer, count int, write func(*stream) error)
 
 // A stream takes the entries of a pack, and knows how far it has come.
 type stream struct {
-	w      io.Writer
-	offset int64
-	header [48]byte
+	// w gathers for both sum and client.
+	w           *bufio.Writer
+	sum, client io.Writer
+	offset      int64
+	header      [48]byte
 }
 
 func (s *stream) Write(data []byte) (int, error) {
 	s.offset += int64(len(data))
 	return s.w.Write(data)
+}
+
+// join writes entries as they are stored.
+func (s *stream) join(ctx context.Context, prefixes []pack.Prefix) error {
+	if err := s.w.Flush(); err != nil {
+		return err
+	}
+	both, client := cost.Writer(ctx, io.MultiWriter(s.sum, s.client)), cost.Writer(ctx, s.client)
+	return pack.Join(ctx, prefixes, func(piece []byte) error {
+		s.offset += int64(len(piece))
+		to := both
+		if len(piece) >= besideBytes {
+			var hashing sync.WaitGroup
+			defer hashing.Wait()
+			hashing.Go(func() { _, _ = s.sum.Write(piece) }) // A hash takes anything.
+			to = client
+		}
+		_, err := to.Write(piece)
+		return err
+	})
 }
 
 // A base is how a delta may refer to an object. The zero base is "not at all".
