@@ -30,6 +30,8 @@ const (
 	resendGap = 200 * time.Millisecond
 	// keepAliveTime is when a connection that nothing gets through breaks.
 	keepAliveTime = 15 * time.Second
+	// A server sends a client no more while windowBytes are unread.
+	windowBytes = 4 << 20
 )
 
 // A link carries one message at a time.
@@ -189,7 +191,7 @@ func (h *host) WriteTo(packet []byte, addr string) (time.Time, error) {
 	return time.Now(), nil
 }
 
-// A conn is one end of a connection. It holds what is on its way to that end, however much.
+// A conn is one end of a connection. It holds what is on its way to that end.
 type conn struct {
 	*host
 	peer    *conn
@@ -200,6 +202,7 @@ type conn struct {
 	mu           sync.Mutex
 	changed      sync.Cond
 	incoming     []segment
+	unreadBytes  int
 	readDeadline time.Time
 	isClosed     bool
 }
@@ -276,6 +279,8 @@ func (c *conn) takeLocked(p []byte) (int, error) {
 	}
 	n := copy(p, first.data)
 	first.data = first.data[n:]
+	c.unreadBytes -= n
+	c.changed.Broadcast()
 	if len(first.data) == 0 {
 		first.data = nil
 		c.incoming = c.incoming[1:]
@@ -295,11 +300,15 @@ func (c *conn) Write(p []byte) (int, error) {
 	to := c.peer
 	to.mu.Lock()
 	defer to.mu.Unlock()
+	for to.in == nil && to.unreadBytes >= windowBytes && c.alive.Err() == nil && !to.isClosed {
+		to.changed.Wait()
+	}
 	if c.alive.Err() != nil || to.isClosed {
 		return 0, &net.OpError{Op: "write", Err: syscall.EPIPE}
 	}
 	if len(p) > 0 {
 		to.incoming = append(to.incoming, segment{bytes.Clone(p), time.Now().Add(c.delay(to.host, len(p))), c.paused.Load()})
+		to.unreadBytes += len(p)
 		to.changed.Broadcast()
 	}
 	return len(p), nil
