@@ -15,7 +15,20 @@ type lonePeer struct{ peer }
 
 func (lonePeer) Isolated() bool { return true }
 
+// A crowdedPeer has heard of 400 replicas.
+type crowdedPeer struct{ peer }
+
+func (crowdedPeer) WarmPeers(string) []cluster.Member { return make([]cluster.Member, 400) }
+
 func TestServerWithoutPeersReadsNoPackForAPresentFile(t *testing.T) {
+	readsNoPackForAPresentFile(t, func(p peer) replica.Peers { return lonePeer{p} })
+}
+
+func TestOneServerOfManyReadsNoPackForAPresentFile(t *testing.T) {
+	readsNoPackForAPresentFile(t, func(p peer) replica.Peers { return crowdedPeer{p} })
+}
+
+func readsNoPackForAPresentFile(t *testing.T, among func(peer) replica.Peers) {
 	t.Parallel()
 	for _, versions := range []int{1, 4} { // The first are whole.
 		inWorld(t, func(w *world) {
@@ -23,7 +36,7 @@ func TestServerWithoutPeersReadsNoPackForAPresentFile(t *testing.T) {
 			warm.runJob(func(ctx context.Context, j *job) error { return derive.SnapshotPack(ctx, j.Job, true) })
 			self := cluster.Member{Name: "lone"}
 			lone := w.startWith(func(_ *server, c *replica.Config) {
-				c.Peers = lonePeer{peer{&network{members: []cluster.Member{self}}, self}}
+				c.Peers = among(peer{&network{members: []cluster.Member{self}}, self})
 			})
 			lone.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
 				ctx := lone.Context()
