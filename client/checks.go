@@ -52,23 +52,31 @@ type Wait struct {
 	Commit  string   `json:"commit,omitempty"`
 	Target  string   `json:"target"`
 	Pending []string `json:"pending,omitempty"`
-	New     string   `json:"new,omitempty"`
-	Reason  string   `json:"reason,omitempty"`
+	// Candidate is the merge queue's commit on whose checks it now depends.
+	Candidate string `json:"candidate,omitempty"`
+	New       string `json:"new,omitempty"`
+	Reason    string `json:"reason,omitempty"`
 	// Unchanged says that the target already had it, and stayed at New.
 	Unchanged bool `json:"unchanged,omitempty"`
 }
 
-// LandAfterChecks has the server land a branch once its required checks pass, and returns when that request is durable.
+// LandAfterChecks has the server land a branch, or a fork's commit, once the required checks pass, and returns when that request is durable.
 func (c *Client) LandAfterChecks(ctx context.Context, repo string, landing Landing) (Wait, error) {
 	landing.Key = cmp.Or(landing.Key, rand.Text())
-	done, err := c.change(ctx, repo, "merges", struct {
-		Landing
-		Waits bool `json:"wait_for_checks"`
-	}{landing, true})
+	done, err := untilCurrent(&landing.Key, &landing.Source, func() (Committed, error) {
+		return c.from(landing.SourceRepo).change(ctx, repo, "merges", struct {
+			Landing
+			waits
+		}{landing, waits{true}})
+	})
 	if err != nil {
 		return Wait{}, err
 	}
-	return Wait{Position: done.Position, State: "waiting", Source: landing.Source, Target: landing.Target}, nil
+	return Wait{Position: done.Position, State: "waiting", Source: cmp.Or(done.Source, landing.Source), Target: landing.Target}, nil
+}
+
+type waits struct {
+	Waits bool `json:"wait_for_checks"`
 }
 
 // Outcome blocks until a landing has landed or been dropped. After an error it may be called again.

@@ -24,3 +24,18 @@ func (c *Client) Revert(ctx context.Context, repo string, revert Revert) (Commit
 	revert.Key = cmp.Or(revert.Key, rand.Text())
 	return untilCurrent(&revert.Key, new(""), func() (Committed, error) { return c.change(ctx, repo, "reverts", revert) })
 }
+
+// RevertAfterChecks is Revert for a branch that requires checks. It returns as [Client.LandAfterChecks] does.
+func (c *Client) RevertAfterChecks(ctx context.Context, repo string, revert Revert) (Wait, error) {
+	revert.Key = cmp.Or(revert.Key, rand.Text())
+	done, err := untilCurrent(&revert.Key, new(""), func() (Committed, error) {
+		return c.change(ctx, repo, "reverts", struct {
+			Revert
+			waits
+		}{revert, waits{true}})
+	})
+	if err != nil {
+		return Wait{}, err
+	}
+	return Wait{Position: done.Position, State: "waiting", Source: done.Source, Target: revert.Target}, nil
+}

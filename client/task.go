@@ -245,6 +245,8 @@ type Committed struct {
 	// Unchanged says that a landing changed nothing. If its source had landed before, that was as the commit LandedAs.
 	Unchanged bool   `json:"unchanged,omitempty"`
 	LandedAs  string `json:"landed_as,omitempty"`
+	// Source is only in the answer to a landing that waits.
+	Source string `json:"source,omitempty"`
 }
 
 // Commit commits files. It tries again until it knows the outcome, for some seconds, and commits at most once.

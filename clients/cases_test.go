@@ -233,6 +233,14 @@ func perform(ctx context.Context, k *client.Client, operation, repo string, args
 		return report.Purged, err
 	case "forks":
 		return all(k.Forks(ctx, repo), func(name string) string { return name })
+	case "candidates":
+		var got []string
+		for after := uint64(0); ; {
+			commits, next, err := k.Candidates(ctx, repo, "main", after)
+			if got, after = append(got, commits...), next; err != nil {
+				return got, err
+			}
+		}
 	case "waits":
 		return all(k.Waiting(ctx, repo), func(w client.Wait) string { return w.Source })
 	case "grep":

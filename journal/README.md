@@ -70,6 +70,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Every change names a position, and the log judges it](decisions/late-requests-in-format-7.md)
 1. [A server with no peers announces at once, and reads less](decisions/lone-servers.md)
 1. [The loop near its floor](decisions/loop-at-its-floor.md)
+1. [The merge queue is drawn by the log, and searches beside its chain](decisions/merge-queue.md)
 1. [A push of a few megabytes stays in memory, and takes three steps](decisions/modest-pushes.md)
 1. [A call that destroys or publishes names what it has seen, and a position always binds](decisions/name-what-was-seen.md)
 1. [One spelling of a name: the log in lower case decides](decisions/names-in-another-case.md)

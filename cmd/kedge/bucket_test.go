@@ -41,6 +41,7 @@ var steps = []step{
 	{command: "check report", arguments: "OWNER/web TIP ci success"},
 	{command: "check list", arguments: "OWNER/web topic"},
 	{command: "landing list", arguments: "OWNER/web"},
+	{command: "landing candidates", arguments: "OWNER/web main"},
 	{command: "landing cancel", arguments: "OWNER/web topic"},
 	{command: "revert", arguments: "OWNER/web TIP topic --base TIP"},
 	{command: "hook list", arguments: "OWNER/web"},

@@ -17,6 +17,8 @@ type revertCommand struct {
 	Landing bool     `xor:"extent" help:"Undo the whole landing that has this commit as its result or its source."`
 	Base    string   `xor:"extent" placeholder:"ID" help:"Undo all that came after this commit. The default is the first parent."`
 	Message string   `help:"The message of the new commit."`
+	Wait    bool     `help:"Land it once it has passed the required checks, as a branch that has some needs."`
+	Follow  bool     `short:"f" help:"Wait, and stay until it has landed. Fail if it is dropped."`
 	remoteFlags
 }
 
@@ -29,6 +31,9 @@ func (*revertCommand) Help() string {
 func (c *revertCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
 		revert := client.Revert{Commit: c.Commit, Base: c.Base, Landing: c.Landing, Target: c.Target, Message: c.Message}
+		if c.Wait || c.Follow {
+			return c.wait(ctx, r, revert)
+		}
 		done, err := publicClient(r).Revert(ctx, string(c.Repo), revert)
 		switch {
 		case err != nil:
@@ -38,6 +43,17 @@ func (c *revertCommand) Run(ctx context.Context) error {
 		}
 		return c.print(done, "Reverted on %s as %s.", printable(c.Target), done.ID)
 	})
+}
+
+func (c *revertCommand) wait(ctx context.Context, r *admin.Remote, revert client.Revert) error {
+	if c.Server == "" {
+		return errWaitNeedsServer
+	}
+	w, err := publicClient(r).RevertAfterChecks(ctx, string(c.Repo), revert)
+	if err != nil {
+		return withPaths(err)
+	}
+	return c.tellOfWait(ctx, r, c.Repo, w, c.Follow)
 }
 
 // withPaths adds those of a conflict to its error.

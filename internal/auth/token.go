@@ -95,10 +95,11 @@ func (k *Keys) Verify(text string) (*Grant, error) {
 	return grant, nil
 }
 
-// VerifyEarly is Verify, but also takes a token that will only be valid later. It is for revoking it.
+// VerifyEarly is Verify, but also takes a token that will only be valid later, or has expired. It is for revoking it,
+// which also drops the landings that still wait in its name.
 func (k *Keys) VerifyEarly(text string) (*Grant, error) {
 	grant, err := k.Verify(text)
-	if errors.Is(err, ErrInvalid) && len(text) <= token.MaxBytes {
+	if err != nil && len(text) <= token.MaxBytes {
 		if grant, errEarly := k.parse(text, k.trusted.Load().issuer, true); errEarly == nil {
 			return grant, nil
 		}

@@ -7,19 +7,33 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
-func TestAWaitingLandingDoesNotOutlastItsToken(t *testing.T) {
+func TestAWaitingLandingOutlastsItsTokensExpiryButNoRevocation(t *testing.T) {
 	t.Parallel()
-	row := doorRow{effect: pushes, topic: true, target: apiRepo + "/merges", body: text(`{"source": "topic", "target": "main", "wait_for_checks": true}`)}
-	s := newWorld(t).newScene(row, doorEvent{})
-	s.do(s.other, "PATCH", s.expand(apiRepo+"/settings"), `{"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}]}]}`)
-	(&held{scene: s, method: "POST", row: row}).notAtAll()
-	s.clock.Add(int64(tokenLife))
-	s.post("/checks", `{"commit": "`+s.valueOf("topic")+`", "name": "ci", "state": "success"}`)
-	must(0, s.other.gate.Lander.LandReady(t.Context(), s.repo))
-	if events := s.do(s.other, "GET", s.expand(apiRepo+"/events"), ""); !strings.Contains(events, "token expired") || s.valueOf("main") != s.tip {
-		t.Errorf("the events are %s; want the landing to be dropped", events)
+	for _, c := range []struct {
+		age    time.Duration
+		revoke bool
+		want   string
+	}{{tokenLife, false, `"landed"`}, {tokenLife, true, "revoked"}, {tokenLife + wal.WaitGrace, false, "token expired"}} {
+		s := newWorld(t).newScene(doorRow{effect: pushes, topic: true}, doorEvent{})
+		withGate(s)
+		token := must(s.keys.Mint(s.grantFor(false)))
+		admin := s.admin
+		s.admin = token
+		s.post("/merges", waitOnGated)
+		s.admin = admin
+		s.clock.Add(int64(c.age))
+		if c.revoke {
+			s.do(s.other, "POST", "/api/v1/tokens/revoke", `{"token": "`+token+`"}`)
+		}
+		s.post("/checks", `{"commit": "`+s.valueOf("topic")+`", "name": "ci", "state": "success"}`)
+		must(0, s.other.gate.Lander.LandReady(t.Context(), s.repo))
+		events := s.call("GET", apiRepo+"/events", "")
+		if landed := s.valueOf("gated") != s.tip; !strings.Contains(events, c.want) || landed != (c.want == `"landed"`) {
+			t.Errorf("after %v the events are %s; want %s", c.age, events, c.want)
+		}
 	}
 }
 

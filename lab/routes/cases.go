@@ -180,6 +180,7 @@ var Cases = []Case{
 	{Name: "landing-add", Before: newGate + newCheck, Run: "kedge landing add $new topic main --follow"},
 	{Name: "revert-command", Before: newGate, Run: "kedge revert $new $id topic"},
 	{Name: "landing-list", Before: newGate + newWait, Run: "kedge landing list $new"},
+	{Name: "landing-candidates", Before: newGate, Run: "kedge landing candidates $new main"},
 	{Name: "landing-cancel", Before: newGate + newWait, Run: "kedge landing cancel $new topic"},
 	{Name: "token-mint", Run: "kedge token mint --access read"},
 	{Name: "token-revoke", Before: `POST /api/v1/tokens {"access": "read"}`, Run: "kedge token revoke -- $id"},

@@ -44,6 +44,8 @@ def perform(client: kedge.Client, operation: str, repo: str, *args: str) -> Iter
             yield from client.purge(repo, {"objects": []})["purged"]
         case "forks":
             yield from (fork["name"] for fork in client.iter_forks(repo))
+        case "candidates":
+            yield from client.candidates(repo, "main")
         case "waits":
             yield from (wait["source"] for wait in client.iter_waits(repo))
         case "grep":

@@ -212,6 +212,17 @@ class ClientTest(unittest.TestCase):
         admin.report_check(self.repo, {"commit": work["id"], "name": "ci", "state": "success"})
         self.assertEqual(admin.outcome(self.repo, "side", wait["position"])["new"], work["id"])
 
+    def test_a_queue_lands_what_was_tested(self) -> None:
+        work = admin.create_commit(self.repo, edit("a", branch="side"))
+        admin.create_commit(self.repo, edit("b"))
+        rule: kedge.types.Protection = {"pattern": "main", "queue": True, "required_checks": [{"name": "ci"}]}
+        admin.change_settings(self.repo, {"protections": [rule]})
+        wait = admin.merge(self.repo, {"source": "side", "target": "main", "wait_for_checks": True})
+        admin.report_check(self.repo, {"commit": work["id"], "name": "ci", "state": "success"})
+        candidate = next(admin.candidates(self.repo, "main"))
+        admin.report_check(self.repo, {"commit": candidate, "name": "ci", "state": "success"})
+        self.assertEqual(admin.outcome(self.repo, "side", wait["position"])["new"], candidate)
+
     def test_bundles_and_jobs(self) -> None:
         bundle = admin.bundle(self.repo).read()
         admin.create_commit(self.repo, edit("a"))

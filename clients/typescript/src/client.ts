@@ -23,18 +23,38 @@ export class Client extends API {
     repo: string,
     options: { after?: number; ref?: string } & Abortable = {},
   ): AsyncGenerator<types.Event, never> {
-    let page = await this.events(repo, { ...options, limit: pageEvents });
+    const page = await this.events(repo, { ...options, limit: pageEvents });
     yield* page.events;
-    for (let failures = 0; ;) {
+    return yield* this.poll(repo, page.cursor, options);
+  }
+
+  private async *poll(
+    repo: string,
+    start: number,
+    options: { ref?: string } & Abortable,
+  ): AsyncGenerator<types.Event, never> {
+    for (let failures = 0, after = start; ;) {
+      let page: types.Events;
       try {
-        page = await this.events(repo, { ...options, after: page.cursor, limit: pageEvents, wait: pollSeconds });
+        page = await this.events(repo, { ...options, after, limit: pageEvents, wait: pollSeconds });
       } catch (error) {
         if (isAnswer(error, false) || hasCode(error, "damaged") || options.signal?.aborted) throw error;
         await pause(++failures, options.signal);
         continue;
       }
       failures = 0;
+      after = page.cursor;
       yield* page.events;
+    }
+  }
+
+  /** Yields the commits that a branch's merge queue needs to have tested, and then each new one, for ever. */
+  async *candidates(repo: string, branch: string, options: Abortable = {}): AsyncGenerator<string, void> {
+    const folder = `refs/queue/${branch.replace(/^refs\/heads\//, "")}/`;
+    const page = await this.listRefs(repo, { ...options, prefix: folder, limit: pageEvents });
+    for (const ref of page.refs) if (ref.name === folder + ref.id) yield ref.id;
+    for await (const event of this.poll(repo, page.position, { ...options, ref: `${folder}*` })) {
+      for (const update of event.updates ?? []) if (update.ref === folder + update.new) yield update.new;
     }
   }
 

@@ -38,6 +38,8 @@ async function* perform(client: Client, [operation, repo, ...args]: string[]): A
     case "forks":
       for await (const fork of client.iterForks(repo)) yield fork.name;
       return;
+    case "candidates":
+      return yield* client.candidates(repo, "main");
     case "waits":
       for await (const wait of client.iterWaits(repo)) yield wait.source;
       return;

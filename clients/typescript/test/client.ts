@@ -212,6 +212,19 @@ test("a landing waits for its check", async () => {
   assert.equal((await admin.outcome(repo, "side", wait.position)).new, work.id);
 });
 
+test("a queue lands what was tested", async () => {
+  const work = await admin.createCommit(repo, edit("a", "text", "side"));
+  await admin.createCommit(repo, edit("b"));
+  const protections = [{ pattern: "main", queue: true, required_checks: [{ name: "ci" }] }];
+  await admin.changeSettings(repo, { protections });
+  const wait = await admin.merge(repo, { source: "side", target: "main", wait_for_checks: true });
+  await admin.reportCheck(repo, { commit: work.id, name: "ci", state: "success" });
+  const candidate = (await admin.candidates(repo, "main").next()).value;
+  assert(candidate);
+  await admin.reportCheck(repo, { commit: candidate, name: "ci", state: "success" });
+  assert.equal((await admin.outcome(repo, "side", wait.position)).new, candidate);
+});
+
 test("bundles and jobs", async () => {
   const bundle = await (await admin.bundle(repo)).blob();
   await admin.createCommit(repo, edit("a"));

@@ -17,6 +17,11 @@ const (
 	commitRows = "k"
 	branchRows = "b"
 	readyRows  = "r"
+	// freeRows and parkedRows are by branch and position, for the landings in a [Queue] that are in no candidate.
+	freeRows   = "f"
+	parkedRows = "p"
+	// spentRows are by source. See keptsource.go.
+	spentRows = "s"
 	// droppedRows are by version and ref.
 	droppedRows = "d"
 	// successorRows are by a landed commit and its [Successor], and have no value.

@@ -223,7 +223,7 @@ func (e *Entry) settings() Settings {
 
 // addsHooksOrExpiry reports whether the entry asks for work in the background.
 func (e *Entry) addsHooksOrExpiry() bool {
-	return e.Subscribe != nil || len(e.Attach) > 0 || e.BeginWait != nil ||
+	return e.Subscribe != nil || len(e.Attach) > 0 || e.BeginWait != nil || (e.Push != nil && e.Push.Wait != nil) ||
 		(e.Fork != nil && (len(e.Fork.Hooks) > 0 || e.Fork.LifetimeSeconds > 0)) || len(e.settings().Expiries) > 0 ||
 		e.settings().Mirror.source().LifetimeSeconds > 0
 }
@@ -242,6 +242,10 @@ func (e *Entry) validate() error {
 		return errors.New("push names a ref that no checkpoint could store")
 	case e.Push != nil && e.Push.Stack != nil && !e.Push.validStack():
 		return errors.New("stack is malformed")
+	case e.Push != nil && e.Push.isServers() && !e.Push.validServers(e):
+		return errors.New("a push of the servers' own refs is malformed")
+	case e.Format < Format9 && e.settings().HasQueues():
+		return errors.New("a merge queue needs format 9")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):
 		return errors.New("repack has a malformed output")
 	case e.Repack != nil && e.Repack.Run != nil && (e.Format < Format9 || len(e.Repack.Inputs) != 1):

@@ -129,6 +129,8 @@ type Gate struct {
 	ForgottenSetback Position `cbor:"200,keyasint,omitempty"`
 	// SuccessorsFrom is the position of the first event of format 9, from which landings record their successors.
 	SuccessorsFrom Position `cbor:"540,keyasint,omitempty"`
+	// Queues, from format 9 on, is the merge queues that are at work.
+	Queues []Queue `cbor:"1100,keyasint,omitempty"`
 }
 
 // Uploads4 is what format 4 knew of LFS uploads.

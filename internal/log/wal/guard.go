@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
@@ -12,6 +13,7 @@ import (
 //
 //   - a mirror's push gets the zero Guard, since the other host has judged it;
 //   - a landing passes LandingsOnly, and its checks are those of its source;
+//   - a [QueueStep] is judged by its queue, whose landings have each been judged, and so are the refs that servers keep;
 //   - an administrator, and so an import or a restore, may bring namesakes and stand-ins: see [Namesakes].
 type Guard struct {
 	settings  Settings
@@ -59,14 +61,31 @@ func (g Guard) Judge(u Update, before, after *refs.Map) (Code, error) {
 			return ProtectedFromShadow, err
 		}
 	}
-	checked := cmp.Or(u.Peeled, u.New)
-	if g.lands {
+	checked, isQueues := cmp.Or(u.Peeled, u.New), g.leavesToQueue(u)
+	switch {
+	case g.lands:
 		checked = g.source
-	} else if u.New.IsZero() || u.New == u.Old {
+	case isQueues:
+		return Queued, nil
+	case u.New.IsZero() || u.New == u.Old:
 		return Accepted, nil
 	}
 	code, _, err := g.checks.judgeBy(g.settings, u.Name, checked)
+	if isQueues && code != ChecksFailed {
+		code = Queued
+	}
 	return code, err
+}
+
+// leavesToQueue reports whether only a [QueueStep] may make an update. A push may delete a candidate's ref, which is then made again.
+func (g Guard) leavesToQueue(u Update) bool {
+	if u.Old == u.New || !g.settings.HasQueues() {
+		return false
+	}
+	if strings.HasPrefix(u.Name+"/", CandidatePrefix) {
+		return g.format != 0 && !u.New.IsZero()
+	}
+	return !u.Old.IsZero() && g.settings.HasQueue(u.Name)
 }
 
 func (g Guard) forbidsAlias(u Update, before, after *refs.Map) (bool, error) {

@@ -122,7 +122,7 @@ func (s *State) AdmitLanding(branch string, l *Landing) (Code, error) {
 // byAdmission reports whether the code is a refusal by [State.AdmitLanding].
 func (c Code) byAdmission() bool {
 	return c == Repeated || c == NoRoomForKey || c == TooOld || c == ProtectedFromWriter || c == ProtectedFromShadow ||
-		c == Mirrored || c == ChecksPending || c == ChecksFailed
+		c == Mirrored || c == ChecksPending || c == ChecksFailed || c == Queued
 }
 
 func (p *Push) validStack() bool {

@@ -34,6 +34,10 @@ type Push struct {
 	Submodules       SubmoduleNames `cbor:"961,keyasint,omitempty"`
 	LacksSubmodules  bool           `cbor:"962,keyasint,omitempty"`
 	BringsSubmodules bool           `cbor:"963,keyasint,omitempty"`
+	// From format 9 on, one of these can make it a push of refs that servers keep. See mergestep.go and keptsource.go.
+	Queue        *QueueStep `cbor:"1100,keyasint,omitempty"`
+	Wait         *BeginWait `cbor:"1101,keyasint,omitempty"`
+	DeletesSpent bool       `cbor:"1102,keyasint,omitempty"`
 }
 
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
@@ -86,6 +90,9 @@ func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	if p.checkObjects(s, e) == Stale {
 		return verdict(Stale)
+	}
+	if p.isServers() {
+		return p.applyServers(s, e)
 	}
 	if p.Revision != 0 && p.Revision != s.Settings.Revision {
 		return verdict(Outdated)

@@ -78,6 +78,10 @@ type Protection struct {
 	// MayDelete, from format 9, keeps NoForce from bringing NoDelete. Without that rule a writer can delete a ref, and
 	// make it again at an older commit. Turn it on for branches that must only grow while they last.
 	MayDelete bool `cbor:"950,keyasint,omitempty"`
+	// Queue, from format 9, lets a branch that exists take only the candidates of its [Queue]. So two changes that each
+	// pass cannot break it together. It is off because CI must then test candidates too, and a landing takes two runs.
+	// Turn it on for a branch that must always pass. See journal/decisions/merge-queue.md.
+	Queue bool `cbor:"1100,keyasint,omitempty"`
 }
 
 // ForbidsDeletion reports whether the refs must stay.

@@ -6,7 +6,10 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 	"strings"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -53,10 +56,15 @@ type WaitCounts struct {
 	Ready int64 `cbor:"2,keyasint,omitempty"`
 	// Marker is like a hook's id. From its first wait on, servers find the repository as they do one with hooks.
 	Marker string `cbor:"3,keyasint,omitempty"`
+	// Spent, from format 9 on, counts the refs that no landing needs any longer. See keptsource.go.
+	Spent int64 `cbor:"1100,keyasint,omitempty"`
 }
 
 // HasReadyLandings reports whether there is work for a server.
-func (f *Facts) HasReadyLandings() bool { return f.Life == Alive && f.Gate.WaitCounts.Ready > 0 }
+func (f *Facts) HasReadyLandings() bool {
+	mayMove := func(q Queue) bool { return q.Next() != Move{} }
+	return f.Life == Alive && (f.Gate.WaitCounts.Ready+f.Gate.WaitCounts.Spent > 0 || slices.ContainsFunc(f.Gate.Queues, mayMove))
+}
 
 func waitKey(source string) string   { return waitRows + source + "\x00" }
 func commitKey(commit git.ID) string { return commitRows + string(commit.Bytes()) }
@@ -113,7 +121,7 @@ func (q Waits) of(branch string, l *Landing) (Wait, error) {
 }
 
 func (q Waits) count(prefix string) (n int, _ error) {
-	for _, err := range rowsOf[string](q.state, prefix, "") {
+	for _, err := range rowsOf[cbor.RawMessage](q.state, prefix, "") {
 		if err != nil {
 			return 0, err
 		}
@@ -136,28 +144,52 @@ func (q Waits) setReady(w Wait, ready bool) error {
 	return err
 }
 
+// hasEnded is for a landing that was read earlier in an entry. In a queue, the end of one can decide another's.
+func (q Waits) hasEnded(event *Event, w Wait) (bool, error) {
+	if len(event.Waits) == 0 {
+		return false, nil
+	}
+	now, err := q.Get(w.Source)
+	return now.Position != w.Position, err
+}
+
 // end removes a landing, and has an event tell of that.
 func (q Waits) end(event *Event, how WaitChange) error {
 	s := q.state
+	if gone, err := q.hasEnded(event, how.Wait); gone || err != nil {
+		return err
+	}
 	s.Refs.DeleteRow(waitKey(how.Source), uint64(s.Position))
 	s.Refs.DeleteRow(commitKey(how.Commit)+positionKey(how.Position), uint64(s.Position))
 	s.Refs.DeleteRow(branchKey(how.Branch)+positionKey(how.Position), uint64(s.Position))
 	s.Gate.WaitCounts.All--
 	how.Order = nil
 	event.Waits = append(event.Waits, how)
-	return q.setReady(how.Wait, false)
+	q.spend(how.Wait)
+	return cmp.Or(q.setReady(how.Wait, false), q.dequeue(event, how.Wait))
 }
 
 // judge makes a landing ready or not, or drops it, as its checks now say.
 func (q Waits) judge(event *Event, w Wait) error {
+	if gone, err := q.hasEnded(event, w); gone || err != nil {
+		return err
+	}
+	settings := q.state.Settings
 	code, name, err := q.state.Checks().Judge(w.Branch, w.Commit)
 	switch {
 	case err != nil:
 		return err
 	case code == ChecksFailed:
 		return q.end(event, WaitChange{Wait: w, Reason: "a check has failed: " + name})
+	case !settings.HasQueue(w.Branch):
+		return cmp.Or(q.setReady(w, code == Accepted), q.dequeue(event, w))
 	}
-	return q.setReady(w, code == Accepted)
+	if refusal := settings.permit(Update{Name: w.Branch, Old: someID, New: otherID}, w.Actor, true); refusal != Accepted {
+		return q.end(event, WaitChange{Wait: w, Reason: refusal.String()})
+	} else if code != Accepted {
+		return cmp.Or(q.setReady(w, false), q.dequeue(event, w))
+	}
+	return cmp.Or(q.setReady(w, false), q.enqueue(event, w))
 }
 
 // follow drops the landings that an update has overtaken. One whose branch is rewritten could bring back what was removed.
@@ -247,6 +279,11 @@ func (s *State) accept(e *Entry, event Event) (Verdict, error) {
 			return Verdict{}, err
 		}
 	}
+	if isStep := e.Push != nil && e.Push.Queue != nil; !isStep {
+		if err := s.reviewQueues(&event); err != nil {
+			return Verdict{}, err
+		}
+	}
 	if !e.Format.Legacy().NoSetbacks {
 		if err := s.Waits().endLanded(&event); err != nil {
 			return Verdict{}, err
@@ -284,21 +321,33 @@ func (b *BeginWait) apply(s *State, e *Entry) (Verdict, error) {
 }
 
 func (b *BeginWait) attempt(s *State, e *Entry) (Verdict, error) {
+	source, _, err := s.Refs.Get(b.Wait.Source)
+	if err != nil {
+		return Verdict{}, err
+	}
+	if code, err := b.check(s, e, source.ID); err != nil || code != Accepted {
+		return Verdict{Code: code}, err
+	}
+	event := Event{Kind: EventWait}
+	if err := b.begin(s, e, &event); err != nil {
+		return Verdict{}, err
+	}
+	return s.accept(e, event)
+}
+
+func (b *BeginWait) begin(s *State, e *Entry, event *Event) error {
 	q, w := s.Waits(), b.Wait
 	w.Actor, w.Agent = e.Actor, e.Agent
 	w.Position = s.Position
 	earlier, err := q.Get(w.Source)
+	if err == nil && earlier.Position != 0 {
+		err = q.end(event, WaitChange{Wait: earlier, Reason: "a later landing of the source has replaced it"})
+	}
+	if err == nil && s.Gate.WaitCounts.Spent > 0 {
+		_, err = q.unspend(w.Source)
+	}
 	if err != nil {
-		return Verdict{}, err
-	}
-	if code, err := b.check(s, e, earlier); err != nil || code != Accepted {
-		return Verdict{Code: code}, err
-	}
-	event := Event{Kind: EventWait}
-	if earlier.Position != 0 {
-		if err := q.end(&event, WaitChange{Wait: earlier, Reason: "a later landing of the source has replaced it"}); err != nil {
-			return Verdict{}, err
-		}
+		return err
 	}
 	s.setRow(waitKey(w.Source), w)
 	s.setRow(commitKey(w.Commit)+positionKey(w.Position), w.Source)
@@ -309,24 +358,22 @@ func (b *BeginWait) attempt(s *State, e *Entry) (Verdict, error) {
 	}
 	w.Order = nil
 	event.Waits = append(event.Waits, WaitChange{Wait: w})
-	if err := q.judge(&event, w); err != nil {
-		return Verdict{}, err
-	}
-	return s.accept(e, event)
+	return q.judge(event, w)
 }
 
-func (b *BeginWait) check(s *State, e *Entry, earlier Wait) (Code, error) {
+// check is given the value that the source has, or is about to have.
+func (b *BeginWait) check(s *State, e *Entry, source git.ID) (Code, error) {
 	w := b.Wait
-	source, _, errSource := s.Refs.Get(w.Source)
+	earlier, errEarlier := s.Waits().Get(w.Source)
 	rivals, errRivals := s.Waits().count(commitKey(w.Commit))
 	checks, _, errChecks := s.Checks().Judge(w.Branch, w.Commit)
 	marked := s.Gate.WaitCounts.Marker != "" || (b.Marker != "" && e.Generation == s.Generation)
-	switch err := cmp.Or(errSource, errRivals, errChecks); {
+	switch err := cmp.Or(errEarlier, errRivals, errChecks); {
 	case err != nil:
 		return 0, err
 	case !marked:
 		return Stale, nil
-	case source.ID != w.Commit:
+	case source != w.Commit:
 		return Moved, nil
 	case earlier.Position > e.Since:
 		return Superseded, nil

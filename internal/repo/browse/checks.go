@@ -64,7 +64,9 @@ type Wait struct {
 	Agent  string `json:"agent,omitempty"`
 	// Pending names the checks that it still needs. Events lack it.
 	Pending []string `json:"pending,omitempty"`
-	New     git.ID   `json:"new,omitzero"`
+	// Candidate is the merge queue's commit on whose checks it now depends. Events lack it too.
+	Candidate git.ID `json:"candidate,omitzero"`
+	New       git.ID `json:"new,omitzero"`
 	// Unchanged says that the target already had the change, and stayed at New.
 	Unchanged bool   `json:"unchanged,omitempty"`
 	Reason    string `json:"reason,omitempty"`
@@ -95,6 +97,8 @@ func (r *Repository) Waits(prefix, after string, limit int) (page []Wait, more b
 			return page, true, nil
 		}
 		shown := waitOf(wal.WaitChange{Wait: w})
+		queue, _ := r.Now.QueueOf(w.Branch)
+		shown.Candidate = queue.CandidateOf(w.Position)
 		for required := range r.Now.Settings.ChecksOf(w.Branch) {
 			if state, err := r.Now.Checks().StateOf(w.Commit, required); err != nil {
 				return nil, false, err
@@ -118,8 +122,8 @@ func (p *EventPage) offerChecks(shown *Event, e wal.Event) bool {
 		p.textBytes += itemBytes + len(check.Name) + len(check.URL)
 	}
 	for _, w := range e.Waits {
-		wanted := p.Wants(w.Source) || p.Wants(w.Branch)
-		if wanted && p.shows(w.Source) && len(shown.Waits) < push.MaxUpdates {
+		wanted := p.Wants(w.Source) || (p.Wants(w.Branch) && p.shows(w.Source))
+		if wanted && len(shown.Waits) < push.MaxUpdates {
 			wait := waitOf(w)
 			movedTarget := func(l wal.Landed) bool { return l.Source == w.Commit }
 			wait.Unchanged = !w.New.IsZero() && !slices.ContainsFunc(e.Landed, movedTarget)

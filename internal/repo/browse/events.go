@@ -219,6 +219,9 @@ type EventQuery struct {
 // position that it went through.
 func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	page := &EventPage{repo: r, Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
+		if ref == q.Ref && strings.HasPrefix(ref, wal.KeptPrefix) {
+			return true // Whatever its view, a landing's sender has been told this name.
+		}
 		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
 	}}
 	if origin := r.Now.Identity().Origin(); origin.Born <= r.Now.Born {

@@ -9,6 +9,7 @@
 //  4. The receiver reads the answer to that id from its own replica.
 //
 // One that waits for its checks is logged after the first step. Once they pass, any server takes the others (wait.go).
+// If its branch has a merge queue, it is merged into a candidate instead, and lands when that has passed (queue.go).
 //
 // Any server can be the stacker, and a landing may be sent to several. The log answers
 // an id only once (wal.Stack), so a rival wastes work and nothing more.
@@ -19,7 +20,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"path"
@@ -54,8 +54,6 @@ const (
 	LiteralOption = "no-landing"
 	// Objects of up to maxSentBytes in all travel with their landing. More are uploaded first, and linked by the stack that accepts it.
 	maxSentBytes = 1 << 20
-	// maxRefusalBytes bounds the reason and the paths of a refusal, since it may be logged.
-	maxRefusalBytes = 8 << 10
 )
 
 // A Strategy says what commits a landing makes.
@@ -119,7 +117,9 @@ type Request struct {
 	// Identity may be zero.
 	Identity wal.Request
 	DryRun   bool
-	// WaitingRef, unless empty, is a branch whose value is the source. The landing is then only logged, and is made once its checks pass.
+	// Waits has the landing only logged, and made once its checks pass. WaitingRef is then a branch whose value is the
+	// source. It is empty if the request brings its source, which then gets a [wal.KeptRef].
+	Waits      bool
 	WaitingRef string
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
@@ -131,56 +131,12 @@ type Request struct {
 }
 
 // A Result is the branch after a landing. That of a dry run has only the tree, and the position at which it was tried.
-// That of a landing that waits has only its position.
+// That of a landing that waits has its position, and its source as the id.
 type Result struct {
 	Position wal.Position
 	ID, Tree git.ID
 	// NoChange is nil if the landing has changed the branch, or would.
 	NoChange *wal.NoChange
-}
-
-// A Refusal says why a landing changed nothing.
-type Refusal struct {
-	// Verdict has a position only if the refusal was logged.
-	Verdict wal.Verdict
-	Reason  string
-	// Paths are those in conflict, or the first of them if they are many.
-	Paths []string
-}
-
-func (r *Refusal) Error() string { return r.Reason }
-
-func refusal(code wal.Code) *Refusal {
-	return &Refusal{Verdict: wal.Verdict{Code: code}, Reason: code.String()}
-}
-
-func unlandable(format string, args ...any) *Refusal {
-	return &Refusal{Verdict: wal.Verdict{Code: wal.Unlandable}, Reason: fmt.Sprintf(format, args...)}
-}
-
-func conflict(paths []string) *Refusal {
-	r, room := refusal(wal.Conflict), maxRefusalBytes
-	for _, name := range paths {
-		room -= len(name) + 1
-		if room >= 0 {
-			r.Paths = append(r.Paths, name)
-		}
-	}
-	return r
-}
-
-// encode returns the details of a refusal as they are logged.
-func (r *Refusal) encode() []byte {
-	if len(r.Paths) == 0 && r.Reason == r.Verdict.Code.String() {
-		return nil
-	}
-	return []byte(strings.Join(slices.Concat([]string{r.Reason[:min(len(r.Reason), maxRefusalBytes)]}, r.Paths), "\x00"))
-}
-
-// RefusalOf returns the refusal in a receipt.
-func RefusalOf(receipt *wal.Receipt) *Refusal {
-	details := strings.Split(string(receipt.Refusal), "\x00")
-	return &Refusal{Verdict: receipt.Verdict, Reason: cmp.Or(details[0], receipt.Verdict.Code.String()), Paths: details[1:]}
 }
 
 // A Target is a repository as the sender of a landing may use it.
@@ -297,7 +253,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	}
 	var adds int64
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
-		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s)); err != nil {
+		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s), r.checkRoomForCandidates(s)); err != nil {
 			return err
 		}
 		k, err := l.try(ctx, t, s, o, r)
@@ -313,9 +269,13 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	}
 	endTrial(ctx)
 	options := push.OptionBytes(r.Options)
-	if r.WaitingRef != "" {
+	if r.Waits {
+		result = Result{ID: r.Source}
+		if r.WaitingRef == "" {
+			adds = 0 // Its objects are charged for as a push's are.
+		}
 		err = t.Charge(ctx, adds+options+int64(len(r.WaitingRef)+len(r.Message)), func() (err error) {
-			result, err = l.beginWait(ctx, t, o, r)
+			result.Position, err = l.beginWait(ctx, t, o, r, offer)
 			return err
 		})
 		return result, err
@@ -453,7 +413,8 @@ func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o 
 		return nil, err
 	case code != wal.Repeated && !o.Landing.Administers && s.Settings.IsFullAlias(o.Branch):
 		return nil, refusal(wal.ProtectedFromShadow)
-	case code == wal.ChecksPending && r.WaitingRef != "":
+	case (code == wal.ChecksPending || code == wal.Queued) && r.Waits:
+	case code == wal.Queued && r.DryRun:
 	case code == wal.ChecksPending || code == wal.ChecksFailed:
 		return nil, checksRefusal(s.State, o)
 	case code != wal.Accepted:

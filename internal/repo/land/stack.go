@@ -99,16 +99,24 @@ func (c commitAt) checkText() error {
 }
 
 func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string) (*stack, error) {
-	k := &stack{ctx: ctx, snapshot: s, replicas: l.Replicas, stored: s.Objects(ctx), branch: name, successors: successors{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
-	ref, exists, err := s.Refs.Get(name)
-	if err != nil || !exists {
-		return k, err
+	ref, _, err := s.Refs.Get(name)
+	if err != nil {
+		return nil, err
 	}
-	if k.start, err = rank(k.stored, ref.ID); err != nil {
+	return l.newStackOn(ctx, s, name, ref.ID)
+}
+
+// newStackOn begins at a commit that the branch has, or may come to have.
+func (l *Lander) newStackOn(ctx context.Context, s *replica.Snapshot, name string, start git.ID) (_ *stack, err error) {
+	k := &stack{ctx: ctx, snapshot: s, replicas: l.Replicas, stored: s.Objects(ctx), branch: name, successors: successors{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	if start.IsZero() {
+		return k, nil
+	}
+	if k.start, err = rank(k.stored, start); err != nil {
 		return nil, err
 	}
 	k.line = once(func() (*line, error) { return l.lines.of(ctx, branch{s.Repo, name}, s.Position, k.stored, k.start) })
-	k.tip, err = newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, nil).commit(ref.ID)
+	k.tip, err = newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, nil).commit(start)
 	k.trees = []git.ID{k.tip.Tree}
 	return k, err
 }

@@ -175,7 +175,7 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 			r.Tails[u.Pack.Tail.Name()] = u.Tail
 		}
 	}
-	_, err = push.Do(ctx, &guarded{at: target, stacker: k, orders: tried, format: format, holdUntil: oldest.sent.Add(maxHeld)}, r)
+	_, err = push.Do(ctx, &guarded{at: target, lander: k.Lander, replica: k.replica, grants: tried, format: format, holdUntil: oldest.sent.Add(maxHeld)}, r)
 	return k.judge(err, len(landings))
 }
 
@@ -232,8 +232,8 @@ func (k *stacker) yield(s *replica.Snapshot, waiters []*waiter) bool {
 	return true
 }
 
-// fill adds landings to a stack until it is full, and returns their outcomes, and the orders of those that were not withdrawn.
-func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter, format wal.Format) (landings []wal.Landing, tried []*order, _ error) {
+// fill adds landings to a stack until it is full, and returns their outcomes, and the tokens of those that were not withdrawn.
+func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter, format wal.Format) (landings []wal.Landing, tried []*auth.Grant, _ error) {
 	begun, seen := time.Now(), make(map[wal.RequestID]bool)
 	var textBytes int64
 	for _, w := range inTurns(waiters, 0) {
@@ -278,7 +278,7 @@ func (k *stacker) fill(s *replica.Snapshot, stack *stack, waiters []*waiter, for
 		l.New = stack.tip.id
 		landings = append(landings, l)
 		if l.Code != wal.Withdrawn {
-			tried = append(tried, w.order)
+			tried = append(tried, w.Grant)
 		}
 		seen[l.ID] = true
 		seen[l.Request.ID] = l.Request.ID != wal.RequestID{}
@@ -350,8 +350,9 @@ func (a *at) ConfirmOptimistically(context.Context) (*replica.Snapshot, replica.
 // guarded lets a stack leave only if none of its landings' tokens has been revoked meanwhile.
 type guarded struct {
 	*at
-	stacker   *stacker
-	orders    []*order
+	lander    *Lander
+	replica   *propose.Proposer
+	grants    []*auth.Grant
 	holdUntil time.Time
 	// format is the one for which the stack was made. An entry of a later one would lack its successors.
 	format wal.Format
@@ -360,25 +361,19 @@ type guarded struct {
 func (g *guarded) Submit(ctx context.Context, s propose.Submission) (wal.Verdict, error) {
 	s.HoldUntil = g.holdUntil
 	s.Guard = func(ctx context.Context) error {
-		if g.stacker.replica.Format() != g.format {
+		if g.replica.Format() != g.format {
 			return &push.Refusal{Reason: "the format level was raised"}
 		}
-		if slices.ContainsFunc(g.orders, func(o *order) bool { return g.stacker.Revoked(ctx, o.Grant) != nil }) {
+		if slices.ContainsFunc(g.grants, func(grant *auth.Grant) bool { return g.lander.Revoked(ctx, grant) != nil }) {
 			return &push.Refusal{Reason: "a token was revoked"}
 		}
 		return nil
 	}
-	var (
-		grants  []*auth.Grant
-		verdict wal.Verdict
-	)
-	for _, o := range g.orders {
-		grants = append(grants, o.Grant)
-	}
-	err := g.stacker.InFlight(ctx, func(ctx context.Context) (err error) {
-		verdict, err = g.stacker.replica.Submit(ctx, s)
+	var verdict wal.Verdict
+	err := g.lander.InFlight(ctx, func(ctx context.Context) (err error) {
+		verdict, err = g.replica.Submit(ctx, s)
 		return err
-	}, grants...)
+	}, g.grants...)
 	return verdict, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
 )
 
 const (
@@ -45,7 +47,7 @@ type storedOrder struct {
 }
 
 // beginWait logs a landing that has been tried, and is to wait for its checks.
-func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (result Result, _ error) {
+func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, offer *push.Offer) (position wal.Position, _ error) {
 	stored := storedOrder{
 		Strategy: r.Strategy, Old: r.Old, Message: r.Message, Author: r.Author, Committer: r.Committer, Options: r.Options,
 		Administers: r.Administers, Token: r.Grant.ID, Parents: r.Grant.Parents, ExpiresUnix: r.Grant.Expires.Unix(), Accounts: r.Accounts,
@@ -53,23 +55,32 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (
 	}
 	order, err := cbor.Marshal(stored)
 	if err != nil {
-		return result, err
+		return 0, err
 	}
 	if over := len(order) - wal.MaxOrderBytes; over > 0 {
-		return result, unlandable("the message and options are %d bytes too long for a landing that waits", over)
+		return 0, unlandable("the message and options are %d bytes too long for a landing that waits", over)
 	}
-	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) (err error) {
-		// The log answers for what comes after this snapshot.
-		if err := o.checkStillMeant(ctx, s, r); err != nil {
+	isKept := r.WaitingRef == ""
+	if isKept {
+		r.WaitingRef = wal.KeptRef(r.Branch, r.Source, r.Grant.Holder())
+	}
+	// The log answers for what comes after the snapshot.
+	prepare := func(s *replica.Snapshot) (begin *wal.BeginWait, err error) {
+		begin = &wal.BeginWait{Wait: wal.Wait{Source: r.WaitingRef, Commit: r.Source, Branch: r.Branch, Order: order}}
+		if err = o.checkStillMeant(ctx, s, r); err == nil && s.Gate.WaitCounts.Marker == "" {
+			begin.Marker, err = l.Mark(ctx, s.State)
+		}
+		return begin, err
+	}
+	if isKept {
+		return keepSource(ctx, t, r, offer, prepare)
+	}
+	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
+		begin, err := prepare(s)
+		if err != nil {
 			return err
 		}
-		begin := &wal.BeginWait{Wait: wal.Wait{Source: r.WaitingRef, Commit: r.Source, Branch: r.Branch, Order: order}}
 		e := wal.Entry{Actor: r.Grant.Subject, Agent: r.Grant.Agent, Since: s.Position, Request: r.Identity, BeginWait: begin}
-		if s.Gate.WaitCounts.Marker == "" {
-			if begin.Marker, err = l.Mark(ctx, s.State); err != nil {
-				return err
-			}
-		}
 		switch verdict, err := t.Submit(ctx, propose.Submission{Base: s.State, Entry: e}); {
 		case err != nil:
 			return err
@@ -80,11 +91,50 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request) (
 		case verdict.Code != wal.Accepted:
 			return &Refusal{Verdict: verdict, Reason: verdict.Code.String()}
 		default:
-			result.Position = verdict.Position
+			position = verdict.Position
 			return nil
 		}
 	})
-	return result, err
+	return position, err
+}
+
+// keepSource stores what a landing has brought, in the entry that begins its wait.
+func keepSource(ctx context.Context, t Target, r Request, offer *push.Offer, prepare func(*replica.Snapshot) (*wal.BeginWait, error)) (wal.Position, error) {
+	switch {
+	case t.Format() < wal.Format9:
+		return 0, unlandable("below format level 9, only a branch of this repository can wait for checks")
+	case git.CheckRefName(r.WaitingRef) != nil:
+		return 0, unlandable("the name of the branch is too long; push the change to a branch, and have that wait")
+	}
+	position, err := offer.Log(ctx, func(s *replica.Snapshot, logged *push.Request) error {
+		ref, _, err := s.Refs.Get(r.WaitingRef)
+		if err == nil {
+			logged.Updates = []wal.Update{{Name: r.WaitingRef, Old: ref.ID, New: r.Source, Forced: !ref.ID.IsZero() && ref.ID != r.Source}}
+			logged.Agent, logged.Identity = r.Grant.Agent, r.Identity
+			logged.Wait, err = prepare(s)
+		}
+		return err
+	})
+	if refused, ok := errors.AsType[*push.Refusal](err); ok && refused.Verdict.Code != wal.Accepted {
+		err = &Refusal{Verdict: refused.Verdict, Reason: refused.Reason}
+	}
+	return position, err
+}
+
+// checkRoomForCandidates refuses a landing that its branch's queue could never test.
+func (r *Request) checkRoomForCandidates(s *replica.Snapshot) error {
+	if !r.Waits || !s.Settings.HasQueue(r.Branch) {
+		return nil
+	}
+	name := wal.CandidateRef(r.Branch, r.Source)
+	if git.CheckRefName(name) != nil {
+		return unlandable("the name of the branch is too long for a merge queue")
+	}
+	other, err := s.Refs.Conflict(name, "")
+	if other != "" {
+		return unlandable("the ref %s is in the way of the merge queue's candidates; delete it", other)
+	}
+	return err
 }
 
 // checksRefusal names the check that keeps a landing from being admitted.
@@ -98,14 +148,14 @@ func checksRefusal(s *wal.State, o *order) error {
 	return r
 }
 
-// LandReady makes one attempt at each of a repository's landings whose checks have passed. Any number of servers may do so at once.
+// LandReady makes one attempt at each of a repository's landings whose checks have passed, and moves its queues on. Any number of servers may do so at once.
 func (l *Lander) LandReady(ctx context.Context, repo wal.Repo) error {
-	return guard.Run(func() error { return l.landReady(ctx, repo) })
-}
-
-func (l *Lander) landReady(ctx context.Context, repo wal.Repo) (failure error) {
 	p := l.Replicas.Open(repo)
 	defer p.Close()
+	return guard.Run(func() error { return errors.Join(l.landReady(ctx, p), l.advanceQueues(ctx, p)) })
+}
+
+func (l *Lander) landReady(ctx context.Context, p *propose.Proposer) (failure error) {
 	for after := wal.Position(0); ; {
 		var (
 			ready []wal.Wait
@@ -132,20 +182,28 @@ func (l *Lander) landReady(ctx context.Context, repo wal.Repo) (failure error) {
 	}
 }
 
-func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State, w wal.Wait) error {
+// resume returns the request of a waiting landing, and why its token no longer allows it, if it does not.
+func (l *Lander) resume(ctx context.Context, w wal.Wait) (r Request, ended string, err error) {
 	var stored storedOrder
 	if err := decoding.Unmarshal(w.Order, &stored); err != nil {
-		return fmt.Errorf("read the landing of %s: %w", w.Source, err)
+		return r, "", fmt.Errorf("read the landing of %s: %w", w.Source, err)
 	}
-	grant := &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Expires: time.Unix(stored.ExpiresUnix, 0)}
-	r := Request{
+	// A revocation is forgotten some time after its token has expired, so no landing may outlast that.
+	expires := time.Unix(stored.ExpiresUnix, 0).Add(wal.WaitGrace)
+	r = Request{
 		Change: Change{
 			Branch: w.Branch, Source: w.Commit, Strategy: stored.Strategy, Old: stored.Old,
 			Message: stored.Message, Author: stored.Author, Committer: stored.Committer,
 		},
-		Options: stored.Options, Identity: w.Request(), Arrived: time.Now(),
-		Grant: grant, Accounts: stored.Accounts, Administers: stored.Administers,
+		Options: stored.Options, Identity: w.Request(), Arrived: time.Now(), Accounts: stored.Accounts, Administers: stored.Administers,
+		Grant: &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Agent: w.Agent, Expires: expires},
 	}
+	ended, err = l.Ended(ctx, r.Grant, stored.Signers, time.UnixMicro(stored.TrustedUnixMicros))
+	return r, ended, err
+}
+
+func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State, w wal.Wait) error {
+	r, reason, err := l.resume(ctx, w)
 	newOrder := func() *order {
 		o := l.newOrder(s.Repo, r)
 		o.Landing.Actor, o.Landing.Agent = w.Actor, w.Agent
@@ -153,8 +211,6 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 		o.Landing.Waited = w.Position
 		return o
 	}
-	// A revocation is forgotten once its token has expired, so no landing may outlast that.
-	reason, err := l.Ended(ctx, grant, stored.Signers, time.UnixMicro(stored.TrustedUnixMicros))
 	if err == nil && reason == "" {
 		reason, err = l.lacksLFS(ctx, p, newOrder(), r)
 	}

@@ -53,7 +53,7 @@ type Addition struct {
 
 // requireLFS reads only its bases' root trees, unless it meets a sign of Git LFS. A landing is checked by its receiver, once it has been merged.
 func (p *pusher) requireLFS(ctx context.Context) error {
-	if p.result.File == nil || len(p.Updates) == 0 || p.Stack != nil {
+	if p.result.File == nil || len(p.Updates) == 0 || p.Stack != nil || p.Queue != nil {
 		return nil
 	}
 	file, objects := p.result.File, withPack(p.snapshot.Objects(ctx), p.result)

@@ -86,6 +86,31 @@ func (o *Offer) Upload(ctx context.Context, use func(*Upload) (withdrawn bool)) 
 	})
 }
 
+// Log makes the offer a push after all. Describe gives the request its updates, from a recent snapshot, before each attempt.
+// They may name only the offer's tip, and force nothing. Its errors are those of [Do].
+func (o *Offer) Log(ctx context.Context, describe func(*replica.Snapshot, *Request) error) (position wal.Position, err error) {
+	p := o.pusher
+	err = p.whileStale(ctx, func() error {
+		s, err := p.replica.Recent(ctx)
+		if err != nil {
+			return err
+		}
+		if s.Generation != p.snapshot.Generation || !s.Continues(p.snapshot.State) {
+			s.Release()
+			return errStale
+		}
+		p.snapshot.Release()
+		p.snapshot = s
+		defer func() { p.Updates = nil }() // Only the objects are checked again.
+		p.Since = s.Position
+		if err = describe(s, &p.Request); err == nil {
+			position, err = p.log(ctx)
+		}
+		return err
+	})
+	return position, err
+}
+
 // staleUnless fails with errStale unless something holds of a recent state.
 func (p *pusher) staleUnless(ctx context.Context, holds func(*wal.State) bool) error {
 	return p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {

@@ -74,6 +74,9 @@ type Request struct {
 	Revision wal.Position
 	// Stack, unless nil, is the landings that the push answers.
 	Stack *wal.Stack
+	// Queue and Wait are as in a [wal.Push].
+	Queue *wal.QueueStep
+	Wait  *wal.BeginWait
 	// Uploaded, unless nil, is the objects of the stack's uploads, and Tails is as in a [wal.Entry]. The uploads
 	// must suit the target's first snapshot. Only their senders can check them again, so a stale verdict is a refusal.
 	Uploaded *pack.Set
@@ -111,18 +114,24 @@ func Do(ctx context.Context, c Target, r Request) (position wal.Position, err er
 		return 0, err
 	}
 	defer p.close()
-	err = p.whileStale(ctx, func() error {
-		var stored *storedPack
-		e, err := p.draft(ctx)
-		if err == nil && len(p.result.Bytes()) > wal.MaxInlinePackBytes {
-			stored, err = p.upload(ctx, e)
-		}
-		if err == nil {
-			position, err = p.submit(ctx, e, stored)
-		}
+	err = p.whileStale(ctx, func() (err error) {
+		position, err = p.log(ctx)
 		return err
 	})
 	return position, err
+}
+
+// log takes the second and third steps, once.
+func (p *pusher) log(ctx context.Context) (wal.Position, error) {
+	var stored *storedPack
+	e, err := p.draft(ctx)
+	if err == nil && len(p.result.Bytes()) > wal.MaxInlinePackBytes {
+		stored, err = p.upload(ctx, e)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return p.submit(ctx, e, stored)
 }
 
 // Try is [Do] for a push that only deletes, but logs nothing. It returns the confirmed position at which the push would apply.

@@ -15,7 +15,7 @@ func (p *pusher) draft(ctx context.Context) (wal.Entry, error) {
 		return wal.Entry{}, refusalOf(wal.Verdict{Code: wal.Repeated})
 	}
 	e := wal.Entry{Actor: p.Actor, Agent: p.Agent, Request: p.Identity, Since: p.Since, Tails: maps.Clone(p.Tails), Push: &wal.Push{
-		Updates: p.Updates, Options: p.Options, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack,
+		Updates: p.Updates, Options: p.Options, Revision: p.Revision, Rights: p.Rights, Stack: p.Stack, Queue: p.Queue, Wait: p.Wait,
 	}}
 	if i := p.snapshot.Settings.FirstOverlooked(e.Push, p.Actor, p.replica.Format()); i >= 0 {
 		return wal.Entry{}, refusalOf(wal.Verdict{Code: wal.ProtectedFromDelete, Update: uint32(i)})

@@ -249,6 +249,9 @@ func (r *Remains) apply(e *wal.Entry) error {
 	if r.stored != nil && e.Push != nil && e.Push.Stack != nil {
 		e.Push.Stack.Believed = true
 	}
+	if r.stored != nil && e.Push != nil && e.Push.Queue != nil {
+		e.Push.Queue.Believed = true
+	}
 	var (
 		logged  []wal.Update
 		befores []git.ID

@@ -93,7 +93,7 @@ func refusal(v wal.Verdict) *Error {
 		code = "full"
 	case wal.ProtectedFromWriter, wal.ProtectedFromForce, wal.ProtectedFromDelete, wal.ProtectedFromPush, wal.ProtectedFromShadow, wal.ProtectedFromReplacement,
 		wal.DeletesDefault,
-		wal.Mirrored, wal.ChecksPending, wal.ChecksFailed:
+		wal.Mirrored, wal.ChecksPending, wal.ChecksFailed, wal.Queued:
 		status, code = http.StatusForbidden, "protected"
 	case wal.Unlandable:
 		status = http.StatusUnprocessableEntity

@@ -100,7 +100,7 @@ func createMerge(x *exchange) error {
 		revision := cmp.Or(landing.WaitingRef, request.Source)
 		commit, err := r.Resolve(revision)
 		if err == nil {
-			err = checkSource(r, sourceSince, revision, commit, request.WaitForChecks)
+			err = checkSource(r, sourceSince, revision, commit, landing.WaitingRef != "")
 		}
 		if err != nil {
 			return err
@@ -139,7 +139,7 @@ func createMerge(x *exchange) error {
 	case err != nil:
 		return err
 	case request.WaitForChecks:
-		return x.reply(http.StatusAccepted, Logged{receipt.Verdict.Position})
+		return x.replyWaiting(landing, receipt)
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New, noChangeOf(receipt.NoChange)})
 }
@@ -239,7 +239,7 @@ func formerAncestors(r *browse.Repository, revision, steps string, values map[gi
 
 // landingOf returns all of a landing but its source.
 func landingOf(x *exchange, m NewMerge) (r land.Request, err error) {
-	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun}
+	r = land.Request{Change: land.Change{Branch: m.Target, Old: m.Old, Message: m.Message}, Options: m.Options, DryRun: m.DryRun, Waits: m.WaitForChecks}
 	if m.Source == "" || !land.IsBranch(m.Target) {
 		return r, invalid("a landing needs a source, and a branch for its target")
 	}

@@ -102,7 +102,7 @@ var bodies = map[string]any{
 	"Failure": Failure{}, "Logged": Logged{}, "Skip": Skip{}, "Asked": Asked{}, "Repo": Repo{}, "NewRepo": NewRepo{}, "Repos": Repos{},
 	"SettingsAt": SettingsAt{}, "Refs": Refs{}, "RefAt": RefAt{}, "Commits": Commits{}, "CommitAt": CommitAt{},
 	"Blame": Blame{}, "Comparison": Comparison{}, "Matches": Matches{}, "Tree": Tree{}, "Diff": Diff{}, "Events": Events{}, "RefUpdates": RefUpdates{}, "NewCommit": NewCommit{},
-	"NewMerge": NewMerge{}, "NewRevert": NewRevert{}, "Mergeable": Mergeable{}, "NewCheck": NewCheck{}, "Checks": Checks{}, "Waits": Waits{},
+	"NewMerge": NewMerge{}, "NewRevert": NewRevert{}, "Waiting": Waiting{}, "Mergeable": Mergeable{}, "NewCheck": NewCheck{}, "Checks": Checks{}, "Waits": Waits{},
 	"Committed": Committed{}, "NewFork": NewFork{}, "Forks": Forks{}, "Fork": Fork{}, "NewHook": NewHook{}, "Hooks": Hooks{},
 	"CreatedHook": CreatedHook{}, "Delivery": webhook.Delivery{}, "NewToken": NewToken{}, "Token": Token{},
 	"Revocation": Revocation{}, "Revoked": Revoked{}, "GCOptions": gcOptions{},

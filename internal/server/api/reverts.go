@@ -23,6 +23,7 @@ type NewRevert struct {
 	Author         *browse.Person `json:"author,omitempty"`
 	Committer      *browse.Person `json:"committer,omitempty"`
 	DryRun         bool           `json:"dry_run,omitempty"`
+	WaitForChecks  bool           `json:"wait_for_checks,omitempty"`
 	Options        []string       `json:"options,omitempty"`
 	IdempotencyKey string         `json:"idempotency_key,omitempty"`
 
@@ -47,7 +48,7 @@ func createRevert(x *exchange) error {
 	}
 	landing, err := landingOf(x, NewMerge{
 		Source: request.Commit.String(), Target: request.Target, Message: request.Message,
-		Author: request.Author, Committer: request.Committer, DryRun: request.DryRun, Options: request.Options,
+		Author: request.Author, Committer: request.Committer, DryRun: request.DryRun, Options: request.Options, WaitForChecks: request.WaitForChecks,
 	})
 	if err != nil {
 		return err
@@ -64,7 +65,7 @@ func createRevert(x *exchange) error {
 		}
 		result, err = x.caller.Land(x.ctx, landing)
 		if refused, ok := errors.AsType[*land.Refusal](err); ok && refused.Verdict.Code == wal.ChecksPending {
-			refused.Reason += "; a revert is a new commit, so make it on another branch, and land that"
+			refused.Reason += "; a revert is a new commit, so it must wait for checks"
 		}
 		return accepted(result.Position, result.ID), c.explain(err)
 	}
@@ -78,6 +79,9 @@ func createRevert(x *exchange) error {
 	receipt, err := answerChange(x, c)
 	if err != nil {
 		return err
+	}
+	if request.WaitForChecks {
+		return x.replyWaiting(landing, receipt)
 	}
 	unchanged := NoChange{Unchanged: receipt.NoChange != nil || result.NoChange != nil}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New, unchanged})

@@ -104,6 +104,7 @@ func isUpheld(p wal.Protection, rules []wal.Protection) bool {
 	return kept(p.NoForce, func(q wal.Protection) bool { return q.NoForce }) &&
 		kept(p.ForbidsDeletion(), wal.Protection.ForbidsDeletion) &&
 		kept(p.LandingsOnly, func(q wal.Protection) bool { return q.LandingsOnly }) &&
+		kept(p.Queue, func(q wal.Protection) bool { return q.Queue }) &&
 		kept(len(p.Writers) > 0, func(q wal.Protection) bool { return isWithin(q.Writers, p.Writers) })
 }
 

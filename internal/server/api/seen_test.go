@@ -113,6 +113,7 @@ func TestOnlySettingsThatLoosenNeedAPosition(t *testing.T) {
 		"NoForce":      {{rules(main + force + `, "no_delete": true`), rules(main + `"no_delete": true`)}},
 		"NoDelete":     {{rules(main + `"no_delete": true`), rules(main + `"no_delete": false`)}, {rules(main + force), rules(main + force + `, "no_delete": false`)}},
 		"LandingsOnly": {{rules(main + `"landings_only": true`), rules(main + `"landings_only": false`)}},
+		"Queue":        {{rules(main + `"queue": true, "required_checks": [{"name": "a"}]`), rules(main + `"required_checks": [{"name": "a"}]`)}},
 		"Writers": {
 			{rules(main + `"writers": ["a"]`), rules(main + `"writers": ["a", "b"]`)},
 			{rules(main + force + `, "writers": ["a"]`), rules(main + force)},

@@ -140,10 +140,12 @@ type Protection struct {
 	// LandingsOnly refuses pushes to the refs once they exist.
 	LandingsOnly bool            `json:"landings_only"`
 	Checks       []RequiredCheck `json:"required_checks,omitzero"`
+	// Queue lets a branch take only commits that have passed those checks as merged.
+	Queue bool `json:"queue,omitempty"`
 }
 
 func protectionOf(p wal.Protection) Protection {
-	out := Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: new(p.ForbidsDeletion()), Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	out := Protection{Pattern: p.Pattern, NoForce: p.NoForce, NoDelete: new(p.ForbidsDeletion()), Writers: p.Writers, LandingsOnly: p.LandingsOnly, Queue: p.Queue}
 	for _, c := range p.Checks {
 		out.Checks = append(out.Checks, RequiredCheck(c))
 	}
@@ -152,7 +154,7 @@ func protectionOf(p wal.Protection) Protection {
 
 func (p Protection) check() (out wal.Protection, err error) {
 	noDelete := *cmp.Or(p.NoDelete, &p.NoForce)
-	out = wal.Protection{NoForce: p.NoForce, NoDelete: noDelete, MayDelete: p.NoForce && !noDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly}
+	out = wal.Protection{NoForce: p.NoForce, NoDelete: noDelete, MayDelete: p.NoForce && !noDelete, Writers: p.Writers, LandingsOnly: p.LandingsOnly, Queue: p.Queue}
 	out.Pattern, err = checkPattern(p.Pattern)
 	switch {
 	case err != nil:
@@ -161,6 +163,8 @@ func (p Protection) check() (out wal.Protection, err error) {
 		return out, invalid("%s has an empty list of writers: leave it out to let all write, or name a subject that no token has", out.Pattern)
 	case len(p.Writers) > maxWriters:
 		return out, invalid("%s has more than %d writers", out.Pattern, maxWriters)
+	case p.Queue && (len(p.Checks) == 0 || !strings.HasPrefix(out.Pattern, "refs/heads/")):
+		return out, invalid("%s can have a queue only if it is of branches, and has required_checks", out.Pattern)
 	case len(p.Checks) > maxRules:
 		return out, invalid("%s requires more than %d checks", out.Pattern, maxRules)
 	}
@@ -242,6 +246,9 @@ func (x *exchange) checkSettings(s Settings) (wal.Settings, error) {
 	out, err := s.check()
 	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Protections, func(p wal.Protection) bool { return p.MayDelete }) {
 		err = needsFormat9(`no_force with "no_delete": false`)
+	}
+	if err == nil && x.caller.Format() < wal.Format9 && out.HasQueues() {
+		err = needsFormat9("a merge queue")
 	}
 	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Expiries, func(e wal.Expiry) bool { return e.Whole }) {
 		err = needsFormat9("an expiry whose prefix ends in neither / nor *")

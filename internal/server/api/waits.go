@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"kedge.dev/kedge/internal/git"
@@ -15,27 +16,40 @@ type Waits struct {
 	Waits []browse.Wait `json:"waits"`
 }
 
+// Waiting is the answer to a landing that has begun to wait. Events name it by both fields.
+type Waiting struct {
+	Position wal.Position `json:"position"`
+	Source   string       `json:"source"`
+}
+
+func (x *exchange) replyWaiting(r land.Request, receipt *wal.Receipt) error {
+	source := cmp.Or(r.WaitingRef, wal.KeptRef(r.Branch, receipt.New, x.grant.Holder()))
+	return x.reply(http.StatusAccepted, Waiting{receipt.Verdict.Position, source})
+}
+
 // requireSource keeps one agent from replacing or cancelling another's landing.
 func requireSource(x *exchange, source string) error {
-	if !x.grant.MayWrite(source) {
+	if !x.grant.MayWrite(source) && !wal.IsKeptFor(source, x.grant.Holder()) {
 		return problem(http.StatusForbidden, "only a token that may write %.600q can have it wait for checks, or cancel that", source)
 	}
 	return nil
 }
 
-// waitingRef returns the full name of the source of a landing that is to wait.
+// waitingRef returns the full name of the source of a landing that is to wait, or nothing for a fork's.
 func waitingRef(x *exchange, m NewMerge) (string, error) {
 	source := git.FullRefName(m.Source)
-	inFork := m.SourceRepo != "" && m.SourceRepo != string(x.caller.Repo())
-	if _, err := git.ParseID(m.Source); err == nil || inFork || !land.IsBranch(source) || source == m.Target {
-		return "", invalid("to wait for checks, the source must be another branch of this repository")
+	if m.SourceRepo != "" && m.SourceRepo != string(x.caller.Repo()) {
+		return "", nil
+	}
+	if _, err := git.ParseID(m.Source); err == nil || !land.IsBranch(source) || source == m.Target {
+		return "", invalid("to wait for checks, the source must be another branch of this repository, or be in a fork")
 	}
 	return source, requireSource(x, source)
 }
 
 func listWaits(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
-		waits, more, err := r.Waits(git.FullRefName(x.query.Get("prefix")), x.after(), x.limit())
+		waits, more, err := r.Waits(git.FullRefName(cmp.Or(x.query.Get("prefix"), "refs/")), x.after(), x.limit())
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 const (
 	// An entry is dropped once its token has been expired for clockSlack by the
 	// bucket's clock. Up to maxDropped go in one push.
-	clockSlack = 24 * time.Hour
+	clockSlack = wal.WaitGrace + 12*time.Hour
 	maxDropped = 2000
 	pruneActor = "kedge"
 )

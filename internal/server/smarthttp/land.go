@@ -66,6 +66,9 @@ func (x *exchange) land(c *commands, identity wal.Request, pack io.Reader, repor
 	}
 	switch branch := strings.TrimPrefix(request.Branch, "refs/heads/"); {
 	case err != nil:
+	case request.Waits && !request.DryRun:
+		source := wal.KeptRef(request.Branch, request.Source, x.caller.Grant.Holder())
+		report.say(fmt.Sprintf("Not yet landed on %s. It waits for its checks since position %d, as %s\n", branch, result.Position, source))
 	case result.NoChange != nil:
 		report.say(sayNoChange(branch, result.NoChange))
 	case request.DryRun:
@@ -91,5 +94,5 @@ func (c *commands) landingRequest() land.Request {
 		Branch: "refs/heads/" + strings.TrimPrefix(u.Name, land.RefPrefix), Source: u.New,
 		Strategy: cmp.Or(o.strategy, land.Merge), Old: o.old, Message: o.message,
 	}
-	return land.Request{Change: change, PushedTo: u.Name, Options: c.options, DryRun: o.dryRun}
+	return land.Request{Change: change, PushedTo: u.Name, Options: c.options, DryRun: o.dryRun, Waits: o.waits}
 }

@@ -17,13 +17,14 @@ type landingOptions struct {
 	message         string
 	old             *git.ID
 	dryRun, literal bool
+	waits           bool
 	// unclear says what is wrong with the first option that seems to be one of those, and cannot be obeyed.
 	unclear error
 }
 
-const dryRunOption = "dry-run"
+const dryRunOption, waitOption = "dry-run", "wait"
 
-var landingOptionNames = []string{"strategy", "message", "old", dryRunOption, land.LiteralOption}
+var landingOptionNames = []string{"strategy", "message", "old", dryRunOption, waitOption, land.LiteralOption}
 
 func readLandingOptions(options []string) (o landingOptions) {
 	given := map[string]string{}
@@ -55,6 +56,8 @@ func (o *landingOptions) set(name, value string, hasValue bool) (err error) {
 	switch {
 	case name == dryRunOption:
 		o.dryRun, err = parseSwitch(value, hasValue)
+	case name == waitOption:
+		o.waits, err = parseSwitch(value, hasValue)
 	case name == land.LiteralOption:
 		o.literal, err = parseSwitch(value, hasValue)
 	case name == "message" && hasValue:
@@ -110,11 +113,13 @@ func checkUsersOwn(spelled string) error {
 	switch key {
 	case "rebase", "squash", "fastforward", "ffonly", "noff":
 		return errors.New("choose a strategy with strategy=merge, rebase, squash or fast-forward")
+	case "waitforchecks":
+		return errors.New("to land once the checks have passed, write " + waitOption)
 	}
 	word, _, _ := strings.Cut(strings.ReplaceAll(spelled, ":", " "), " ")
 	for _, name := range landingOptionNames {
-		// Many words are one slip from "old".
-		if foldName(word) == foldName(name) || (name != "old" && isOneSlipFrom(key, foldName(name))) {
+		// Many words are one slip from "old" or "wait".
+		if foldName(word) == foldName(name) || (len(name) > len(waitOption) && isOneSlipFrom(key, foldName(name))) {
 			return fmt.Errorf("if you mean Kedge's option, write %s=VALUE; if not, give yours another name", name)
 		}
 	}

@@ -27,17 +27,20 @@ class Client(API):
         """Yield each event after a position, once and in order, for ever. Once it has begun, it outlasts outages."""
         page = self.events(repo, after=after, ref=ref, limit=PAGE_EVENTS)
         yield from page["events"]
+        yield from self._poll(repo, page["cursor"], ref)
+
+    def _poll(self, repo: str, after: int, ref: str | None) -> Iterator[types.Event]:
         failures = 0
         while True:
             try:
-                page = self.events(repo, after=page["cursor"], ref=ref, limit=PAGE_EVENTS, wait=POLL_SECONDS)
+                page = self.events(repo, after=after, ref=ref, limit=PAGE_EVENTS, wait=POLL_SECONDS)
             except (KedgeError, httpx.HTTPError) as error:
                 if is_answer(error, False) or (isinstance(error, KedgeError) and error.code == "damaged"):
                     raise
                 failures += 1
                 pause(failures)
             else:
-                failures = 0
+                failures, after = 0, page["cursor"]
                 yield from page["events"]
 
     def outcome(self, repo: str, source: str, position: int) -> types.Wait:
@@ -49,3 +52,11 @@ class Client(API):
             if event["kind"] == "undelete":
                 break
         raise KedgeError({"status": 404, "code": "not_found", "message": "the repository was deleted meanwhile"})
+
+    def candidates(self, repo: str, branch: str) -> Iterator[str]:
+        """Yield the commits that a branch's merge queue needs to have tested, and then each new one, for ever."""
+        folder = f"refs/queue/{branch.removeprefix('refs/heads/')}/"
+        page = self.list_refs(repo, prefix=folder, limit=PAGE_EVENTS)
+        yield from (ref["id"] for ref in page["refs"] if ref["name"] == folder + ref["id"])
+        for event in self._poll(repo, page["position"], folder + "*"):
+            yield from (u["new"] for u in event.get("updates", []) if u["ref"] == folder + u["new"])

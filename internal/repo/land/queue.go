@@ -1,0 +1,268 @@
+package land
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/push"
+)
+
+// A merge queue is in the log, and [wal.Queue.Next] says what it needs. This file does the parts that take objects or
+// tokens, and remembers nothing from one step to the next.
+
+const (
+	// maxStepsInARow bounds a repository's steps before its other landings get a turn. Each step wakes a server again.
+	maxStepsInARow = 8
+	// A step tries up to maxTriedChanges, and takes no more once it has merged for maxBuildTime.
+	maxTriedChanges = 4 * wal.MaxMembers
+	maxBuildTime    = 2 * time.Second
+	maxSpentAtOnce  = 1024
+)
+
+// advanceQueues takes the steps that a repository's queues need, and deletes its spent refs.
+func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) error {
+	for range maxStepsInARow {
+		var state *wal.State
+		err := p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
+			state = s.State
+			return nil
+		})
+		if err != nil || state.Life != wal.Alive {
+			return err
+		}
+		moved := false
+		for _, q := range state.Gate.Queues {
+			if q.Next() != (wal.Move{}) {
+				moved = true
+				err = errors.Join(err, l.advance(ctx, p, q.Branch))
+			}
+		}
+		if state.Gate.WaitCounts.Spent > 0 {
+			err = errors.Join(err, deleteSpent(ctx, p))
+		}
+		if err != nil || !moved {
+			return err
+		}
+	}
+	return nil
+}
+
+func deleteSpent(ctx context.Context, p *propose.Proposer) error {
+	return p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
+		updates, err := s.Waits().Spent(maxSpentAtOnce)
+		if err == nil && len(updates) > 0 {
+			_, err = p.Propose(ctx, s.State, wal.Entry{Actor: ownActor, Since: s.Position, Push: &wal.Push{Updates: updates, DeletesSpent: true}})
+		}
+		return err
+	})
+}
+
+// advance takes one step, unless the log has moved on meanwhile.
+func (l *Lander) advance(ctx context.Context, p *propose.Proposer, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	thorough := false
+	return p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
+		ctx, done := l.TakeTurns(ctx, branch{repo: s.Repo}.owner(), "stacks")
+		defer done()
+		k := &step{Lander: l, ctx: ctx, target: &at{Target: p, snapshot: s}, snapshot: s, thorough: thorough}
+		k.queue, _ = s.QueueOf(name)
+		err := k.take(p)
+		switch refused, isRefusal := errors.AsType[*push.Refusal](err); {
+		case !isRefusal:
+			return err
+		case refused.Verdict != wal.Verdict{}:
+			return nil // Whatever has overtaken it has woken a server.
+		case thorough:
+			return err
+		}
+		thorough = true
+		return replica.ErrOvertaken
+	})
+}
+
+// A step is a [wal.QueueStep] while it is made.
+type step struct {
+	*Lander
+	wal.QueueStep
+	ctx      context.Context
+	target   *at
+	snapshot *replica.Snapshot
+	queue    wal.Queue
+	// thorough is as for a stacker.
+	thorough bool
+
+	// update is the branch's, and objects is what the repository lacks of the new candidate.
+	update  wal.Update
+	objects []object
+	// grants are those of the changes that land.
+	grants []*auth.Grant
+}
+
+func (k *step) take(p *propose.Proposer) error {
+	ref, _, err := k.snapshot.Refs.Get(k.queue.Branch)
+	if err != nil {
+		return err
+	}
+	k.update = wal.Update{Name: k.queue.Branch, Old: ref.ID, New: ref.ID}
+	switch move := k.queue.Next(); {
+	case move.Land > 0:
+		err = k.land(k.queue.Passed(move.Land))
+	case move.Build:
+		if err = k.build(); err != nil && k.queue.Untidy {
+			k.QueueStep, k.objects = wal.QueueStep{}, nil
+			err = nil // A search need not wait for that.
+		}
+	case !move.Tidy:
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	updates, err := k.snapshot.CandidateUpdates(k.queue.After(&k.QueueStep, k.update.New))
+	if err != nil {
+		return err
+	}
+	for _, u := range updates {
+		// The log would refuse it, and each refusal would wake a server to try again.
+		if other, err := k.snapshot.Refs.Conflict(u.Name, ""); err != nil || other != "" {
+			return cmp.Or(err, fmt.Errorf("the ref %s is in the way of a candidate", other))
+		}
+	}
+	r := push.Request{Actor: ownActor, Updates: append([]wal.Update{k.update}, updates...), Queue: &k.QueueStep, Since: k.snapshot.Position, Limits: k.Limits}
+	if len(k.objects) > 0 {
+		data, err := packOf(k.snapshot.ObjectHash, k.objects)
+		if err != nil {
+			return err
+		}
+		r.Pack = bytes.NewReader(data)
+	}
+	_, err = push.Do(k.ctx, &guarded{at: k.target, lander: k.Lander, replica: p, grants: k.grants, format: p.Format()}, r)
+	return err
+}
+
+// land moves the branch to the last of some members, unless one's token has ended. It then only drops those.
+func (k *step) land(members wal.Members) error {
+	if code, _, err := k.snapshot.Checks().Judge(k.queue.Branch, members.Commit()); code != wal.Accepted || err != nil {
+		return err // The reports have been forgotten, which an empty step makes the queue notice.
+	}
+	for _, m := range members {
+		w, err := k.snapshot.Waits().At(k.queue.Branch, m.Position)
+		if err != nil {
+			return err
+		}
+		r, reason, err := k.resume(k.ctx, w)
+		if err != nil {
+			return err
+		} else if reason != "" {
+			k.Ended = append(k.Ended, wal.Ending{Position: w.Position, Reason: reason})
+		}
+		k.Landed = append(k.Landed, wal.QueuedLanding{Position: w.Position, Options: r.Options})
+		k.grants = append(k.grants, r.Grant)
+	}
+	if len(k.Ended) > 0 {
+		k.Landed, k.grants = nil, nil
+	} else {
+		k.update.New = members.Commit()
+	}
+	return nil
+}
+
+// build merges free changes onto the end of the chain.
+func (k *step) build() (failure error) {
+	free, err := k.snapshot.Waits().Free(k.queue.Branch, maxTriedChanges)
+	if err != nil {
+		return err
+	}
+	k.Onto = k.queue.Tail(k.update.Old)
+	candidate, err := k.stackOn(k.Onto)
+	if err != nil {
+		return err
+	}
+	begun := time.Now()
+	for _, w := range free {
+		err := k.add(candidate, w)
+		if err := cost.Check(k.ctx); err != nil {
+			return err
+		}
+		// It may be this change's alone, such as a key that this server has yet to be given. The change stays free.
+		failure = errors.Join(failure, err)
+		if len(k.Added) == wal.MaxMembers || candidate.bytes > maxStackBytes || time.Since(begun) > maxBuildTime {
+			break
+		}
+	}
+	k.objects = candidate.objects
+	if len(k.Added)+len(k.Parked)+len(k.Ended) > 0 {
+		return nil
+	}
+	return failure
+}
+
+func (k *step) stackOn(commit git.ID) (*stack, error) {
+	made, err := k.newStackOn(k.ctx, k.snapshot, k.queue.Branch, commit)
+	if err == nil && k.thorough {
+		made.check = k.checker(k.ctx, k.target)
+	}
+	return made, err
+}
+
+// add decides one change. Only what the branch itself says of it is final, since the chain may yet fail.
+func (k *step) add(candidate *stack, w wal.Wait) error {
+	r, reason, err := k.resume(k.ctx, w)
+	if err != nil {
+		return err
+	}
+	o, isLanded := k.newOrder(k.snapshot.Repo, r), false
+	o.Landing.Actor = w.Actor
+	if reason == "" {
+		isLanded, err = k.tryAlone(o, r)
+	}
+	if refused, ok := errors.AsType[*Refusal](err); ok {
+		reason, err = refused.text(), nil
+	}
+	if err != nil {
+		return err
+	} else if reason != "" || isLanded {
+		k.Ended = append(k.Ended, wal.Ending{Position: w.Position, Reason: reason})
+		return nil
+	}
+	before := candidate.tip.id
+	err = candidate.add(o)
+	switch _, isRefusal := errors.AsType[*Refusal](err); {
+	case err != nil && !isRefusal && !errors.Is(err, errNotNow):
+		return err
+	case candidate.tip.id == before:
+		k.Parked = append(k.Parked, w.Position)
+	default:
+		k.Added = append(k.Added, wal.Member{Position: w.Position, New: candidate.tip.id, IsSource: candidate.tip.id == w.Commit})
+		k.Successors = append(k.Successors, candidate.last.made...)
+	}
+	return nil
+}
+
+// tryAlone returns the refusal that a change would get on the branch as it is, or whether that already has it.
+func (k *step) tryAlone(o *order, r Request) (isLanded bool, _ error) {
+	if code, err := k.snapshot.AdmitLanding(o.Branch, &o.Landing); err != nil {
+		return false, err
+	} else if code != wal.Queued {
+		return false, refusal(code)
+	}
+	alone, err := k.stackOn(k.update.Old)
+	if err == nil {
+		err = alone.add(o)
+	}
+	if err != nil {
+		return false, err
+	}
+	return alone.last.noChange != nil, alone.requireLFS(k.ctx, k.target, r)
+}

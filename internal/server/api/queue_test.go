@@ -1,0 +1,206 @@
+package api
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+const withQueue = `{"protections": [{"pattern": "main", "queue": true, "required_checks": [{"name": "ci"}]}]}`
+
+func (c caller) enqueue(source, more string) Waiting {
+	return call[Waiting](c, merges, fmt.Sprintf(`{"source": %q, "target": "main", "wait_for_checks": true%s}`, source, more))
+}
+
+func (c caller) tell(commit git.ID, state string) {
+	c.ok("POST "+web+"/checks", fmt.Sprintf(`{"commit": "%s", "name": "ci", "state": %q}`, commit, state))
+}
+
+// outcome is zero while a landing waits.
+func (c caller) outcome(w Waiting) (last browse.Wait) {
+	for _, e := range get[Events](c, "%s/events?ref=%s&after=%d", web, w.Source, w.Position).Events {
+		for _, change := range e.Waits {
+			if change.Position == w.Position {
+				last = change
+			}
+		}
+	}
+	return last
+}
+
+// testUntilIdle is CI, for which no commit may have both the files x and y. It ends once the servers have no refs left.
+func (c caller) testUntilIdle() {
+	tested := map[git.ID]bool{}
+	testcluster.Eventually(c.T, "the queue is empty", func() bool {
+		var commits []git.ID
+		for _, w := range get[Waits](c, "%s/merges", web).Waits {
+			commits = append(commits, w.Commit)
+		}
+		for _, prefix := range []string{wal.CandidatePrefix, wal.KeptPrefix} {
+			for _, ref := range get[Refs](c, "%s/refs?prefix=%s", web, prefix).Refs {
+				commits = append(commits, ref.ID)
+			}
+		}
+		for _, id := range commits {
+			if !tested[id] {
+				tested[id] = true
+				files := c.ok(fmt.Sprintf("GET %s/tree?ref=%s", web, id), "")
+				c.tell(id, map[bool]string{true: "failure", false: "success"}[strings.Contains(files, `"x"`) && strings.Contains(files, `"y"`)])
+			}
+		}
+		return len(commits) == 0
+	})
+}
+
+func (c caller) awaitCandidate(w Waiting) (id git.ID) {
+	testcluster.Eventually(c.T, "there is a candidate", func() bool {
+		id = get[Waits](c, "%s/merges?prefix=%s", web, w.Source).Waits[0].Candidate
+		return !id.IsZero()
+	})
+	return id
+}
+
+func TestAQueueDropsOnlyTheCulprits(t *testing.T) {
+	c, admins := start(t, 2)
+	a := admins[0]
+	a.create()
+	names := strings.Fields("x a clash1 b clash2 y c d e f")
+	var commits []git.ID
+	for _, name := range names {
+		commits = append(commits, a.commit(name, strings.TrimRight(name, "12"), name).ID)
+	}
+	a.commit("main", "ahead", "x")
+	a.fails("invalid", "PATCH "+web+"/settings", `{"protections": [{"pattern": "main", "queue": true}]}`)
+	a.ok("PATCH "+web+"/settings", withQueue)
+	waits := map[string]Waiting{}
+	for i, name := range names {
+		a.tell(commits[i], "success")
+		a.fails("protected", merges, fmt.Sprintf(`{"source": %q, "target": "main"}`, name))
+		waits[name] = admins[i%2].enqueue(name, fmt.Sprintf(`, "strategy": %q, "options": [%q]`, []string{"merge", "squash", "rebase"}[i%3], "of="+name))
+	}
+	a.fails("protected", "POST "+web+"/commits", commitBody("main", "direct", "x"))
+	a.testUntilIdle()
+
+	// The partner of a change may be among a search's suspects, so that the later one lands first.
+	var dropped []string
+	for _, name := range names {
+		if w := a.outcome(waits[name]); w.State != "landed" {
+			dropped = append(dropped, strings.NewReplacer("x", "y", "1", "2").Replace(name)+": "+w.Reason[:20]+w.Reason[len(w.Reason)-6:])
+		}
+	}
+	slices.Sort(dropped)
+	equal(t, "what was dropped", len(dropped), 2)
+	if !strings.HasPrefix(dropped[0], "clash2: the change conflicts") || !strings.HasPrefix(dropped[1], "y: a check has failed") {
+		t.Errorf("dropped: %q", dropped)
+	}
+	clone := c.Clone(t, c.Servers[1].Remote("acme/web"))
+	equal(t, "the files", strings.ReplaceAll(strings.Join(strings.Fields(clone.Git("ls-files")), " "), "y", "x"), "README a ahead b c clash d e f x")
+	if feed := a.ok("GET "+web+"/events?ref=main", ""); !strings.Contains(feed, "of=f") {
+		t.Errorf("the feed lacks a landing's options: %s", feed)
+	}
+	again := a.enqueue("a", `, "strategy": "squash"`)
+	a.testUntilIdle()
+	equal(t, "a squash's repeat changes nothing", a.outcome(again).Unchanged, true)
+}
+
+func TestLandingsByGitFromAForkAndOfRevertsCanWait(t *testing.T) {
+	for _, settings := range []string{withQueue, strings.Replace(withQueue, `"queue": true, `, "", 1)} {
+		t.Run("", func(t *testing.T) {
+			c, admins := start(t, 2)
+			a := admins[0]
+			a.create()
+			bad := a.commit("main", "bad", "x")
+			a.ok("POST "+web+"/forks", `{"name": "ann/web"}`)
+			a.ok("POST repos/ann/web/commits", commitBody("main", "forked", "x"))
+			a.ok("PATCH "+web+"/settings", settings)
+			grant := auth.Grant{Subject: "ann", Repos: []string{"acme/web", "ann/web"}, Access: auth.Write, RefPrefixes: []string{"refs/for/main"}, View: "ann"}
+			ann := admins[1].with(c.Mint(grant))
+			grant.Subject = "bob"
+			bob := admins[1].with(c.Mint(grant))
+
+			const fromFork = `, "source_repo": "ann/web", "idempotency_key": "k"`
+			forked := ann.enqueue("main", fromFork)
+			equal(t, "a key's repeat", ann.enqueue("main", fromFork), forked)
+			bobs := bob.enqueue("main", fromFork)
+			bob.fails("forbidden", "DELETE "+web+"/merges/"+forked.Source, "")
+			bob.ok("DELETE "+web+"/merges/"+bobs.Source, "")
+			a.ok("DELETE repos/ann/web", "")
+			revert := call[Waiting](ann, reverts, revertOf(bad.ID, `, "wait_for_checks": true`))
+
+			work := c.Clone(t, testcluster.WithToken(c.Servers[0].Remote("acme/web"), ann.token))
+			for _, size := range []int{1, 3 << 20} {
+				content := make([]byte, size)
+				rand.Read(content)
+				work.Git("checkout", "-q", "--detach", "origin/main")
+				work.Commit(map[string]string{fmt.Sprint("pushed", size): string(content)})
+				work.Fails("protected", "push", "origin", "HEAD:refs/for/main")
+				for range 2 {
+					work.Git("push", "-o", "wait", "-o", "strategy=squash", "origin", "HEAD:refs/for/main")
+				}
+			}
+			equal(t, "the landings that wait", len(get[Waits](a, "%s/merges", web).Waits), 4)
+			a.collect(web)
+			loseEverything(c)
+			a.testUntilIdle()
+			equal(t, "the outcomes", ann.outcome(forked).State+" "+ann.outcome(revert).State+" "+bob.outcome(bobs).State, "landed landed dropped")
+			clone := c.Clone(t, c.Servers[1].Remote("acme/web"))
+			equal(t, "the files", strings.Join(strings.Fields(clone.Git("ls-files")), " "), "README forked pushed1 pushed3145728")
+		})
+	}
+}
+
+func TestACandidateOutlastsCollectionButNoRevocation(t *testing.T) {
+	c, admins := start(t, 2)
+	a := admins[0]
+	a.create()
+	first, second := a.commit("first", "first", "x"), a.commit("second", "second", "x")
+	tip := a.commit("main", "ahead", "x")
+	a.ok("PATCH "+web+"/settings", withQueue)
+	a.tell(first.ID, "success")
+	a.tell(second.ID, "success")
+	token := c.Mint(auth.Grant{Repos: []string{"acme/web"}, Access: auth.Write})
+	revoked := a.with(token).enqueue("first", "")
+	a.awaitCandidate(revoked)
+	innocent := a.enqueue("second", "")
+	both := a.awaitCandidate(innocent)
+	a.collect(web)
+	a.ok("POST "+web+"/forks", `{"name": "ann/web"}`)
+	equal(t, "a fork's landings", len(get[Waits](a, "repos/ann/web/merges").Waits), 0)
+
+	a.ok("POST tokens/revoke", fmt.Sprintf(`{"token": %q}`, token))
+	a.tell(both, "success")
+	testcluster.Eventually(t, "the change is dropped", func() bool { return a.outcome(revoked).State == "dropped" })
+	alone := a.awaitCandidate(innocent)
+	equal(t, "main", a.value("main"), tip.ID)
+	equal(t, "the new candidate's parents", fmt.Sprint(get[CommitAt](a, "%s/commits/%s", web, alone).Parents), fmt.Sprint([]git.ID{tip.ID, second.ID}))
+
+	// An undelete loses the landing, and the next one clears its candidate's ref away.
+	a.ok("DELETE "+web, "")
+	a.ok("POST "+web+"/undelete", "{}")
+	again := a.enqueue("first", "")
+	a.testUntilIdle()
+	equal(t, "the outcome", a.outcome(again).New, a.value("main"))
+	equal(t, "the files", c.Clone(t, c.Servers[1].Remote("acme/web")).Git("ls-files"), "README\nahead\nfirst")
+}
+
+func TestAQueueAndItsRefsNeedFormat9(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Level: 8})
+	a := caller{t, c.Servers[0], c.Token}
+	a.create()
+	bad := a.commit("main", "bad", "x")
+	for request, body := range map[string]string{"PATCH " + web + "/settings": withQueue, reverts: revertOf(bad.ID, `, "wait_for_checks": true`)} {
+		if status, answer := a.try(request, body); status/100 != 4 || !strings.Contains(answer, "9") {
+			t.Errorf("%s at level 8: %d %s", request, status, answer)
+		}
+	}
+	a.ok(reverts, revertOf(bad.ID, ""))
+}
