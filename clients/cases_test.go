@@ -228,6 +228,12 @@ func perform(ctx context.Context, k *client.Client, operation, repo string, args
 		return one("done", k.Delete(ctx, repo))
 	case "cancel":
 		return one("done", k.CancelLanding(ctx, repo, args[0]))
+	case "suspend":
+		owner, err := k.SetSuspended(ctx, repo, true)
+		return one(strconv.Itoa(owner.Unheard), err)
+	case "revoke-subject":
+		unheard, err := k.RevokeSubject(ctx, repo)
+		return one(strconv.Itoa(unheard), err)
 	case "purge":
 		report, err := k.Purge(ctx, repo, client.Purge{}, nil)
 		return report.Purged, err

@@ -63,6 +63,11 @@ var steps = []step{
 	{command: "verify", arguments: "OWNER/web"},
 	{command: "export", arguments: "OWNER/web FOLDER"},
 	{command: "repair", arguments: "OWNER/web --from FOLDER"},
+	{command: "owner show", arguments: "OWNER"},
+	{command: "owner export", arguments: "OWNER FOLDER"},
+	{command: "owner suspend", arguments: "OWNER"},
+	{command: "owner delete", arguments: "OWNER"},
+	{command: "owner resume", arguments: "OWNER"},
 }
 
 // A story is the steps as one owner takes them.
@@ -112,11 +117,11 @@ func (s story) run(st step, where ...string) error {
 }
 
 // lasting matches the fields of answers that must not depend on who asked, or when.
-var lasting = regexp.MustCompile(`"(name|ref|source|target|state|url|repos|default_branch|pattern|refs|repositories|lifetime_seconds|code)":\s*[^,{}\[]+|\b[0-9a-f]{40,64}\b`)
+var lasting = regexp.MustCompile(`"(name|ref|source|target|state|url|repos|default_branch|pattern|refs|repositories|lifetime_seconds|code|suspended)":\s*[^,{}\[]+|\b[0-9a-f]{40,64}\b`)
 
 // seen is the owner's things as a server shows them.
 func (s story) seen() string {
-	paths := []string{"repos?prefix=OWNER/", "repos/OWNER/web/merges", "repos/OWNER/web/checks?commit=topic"}
+	paths := []string{"owners/OWNER", "repos?prefix=OWNER/", "repos/OWNER/web/merges", "repos/OWNER/web/checks?commit=topic"}
 	for _, name := range []string{"web", "empty", "mirrored", "fork", "hooked", "back"} {
 		for _, part := range []string{"", "/refs", "/hooks", "/forks"} {
 			paths = append(paths, "repos/OWNER/"+name+part)

@@ -15,7 +15,10 @@ import (
 )
 
 // reading has the steps that change nothing.
-var reading = []string{"check list", "landing list", "landing candidates", "hook list", "repo list", "repo show", "repo forks", "log", "usage", "verify", "export"}
+var reading = []string{
+	"check list", "landing list", "landing candidates", "hook list", "repo list", "repo show", "repo forks", "log", "usage", "verify", "export",
+	"owner show", "owner export",
+}
 
 // bucketSteps has each command that is no step, and names a bucket in its own way. Those with no arguments change nothing in it.
 var bucketSteps = map[string]string{

@@ -41,17 +41,11 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	c.onlyReads = true
 	var done admin.Exported
 	options := admin.ExportOptions{Repo: wal.Repo(c.Repo), At: c.At, Dir: c.Dir, SkipUnknownBans: c.SkipUnknownBans, Progress: progress}
-	err := c.with(ctx, func(r *admin.Remote) (err error) {
-		if c.Server == "" {
-			err = c.onBucket(ctx, func(store bucket.Bucket, _ string) (err error) {
-				options.MaxPosition, err = bucketcopy.CopiedPosition(ctx, store, options.Repo)
-				return err
-			})
-		}
-		if err == nil {
-			done, err = r.Export(ctx, options)
-		}
-		return err
+	err := c.with(ctx, func(r *admin.Remote) error {
+		return c.withExporter(ctx, r, func(export admin.ExportFunc) (err error) {
+			done, err = export(ctx, options)
+			return err
+		})
 	})
 	refusal, refused := errors.AsType[*api.Error](err)
 	// A server that meets a loss in mid-answer can only break off.
@@ -66,6 +60,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 			progress("Warning: " + refusal.Message)
 		}
 		err = c.onBucket(ctx, func(store bucket.Bucket, dir string) (err error) {
+			if options.MaxPosition, err = bucketcopy.CopiedPosition(ctx, store, options.Repo); err != nil {
+				return err
+			}
 			done, err = admin.Rescue(ctx, store, options, dir)
 			return err
 		})
@@ -79,6 +76,21 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return incomplete{done.LeftOut}
 	}
 	return err
+}
+
+// withExporter tells each export from a copy of a bucket how far its source had come.
+func (f *remoteFlags) withExporter(ctx context.Context, r *admin.Remote, use func(admin.ExportFunc) error) error {
+	if f.Server != "" {
+		return use(r.Export)
+	}
+	return f.onBucket(ctx, func(store bucket.Bucket, _ string) error {
+		return use(func(ctx context.Context, o admin.ExportOptions) (_ admin.Exported, err error) {
+			if o.MaxPosition, err = bucketcopy.CopiedPosition(ctx, store, o.Repo); err != nil {
+				return admin.Exported{}, err
+			}
+			return r.Export(ctx, o)
+		})
+	})
 }
 
 // incomplete is an export that has succeeded as far as it could.

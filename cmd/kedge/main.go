@@ -39,6 +39,7 @@ type commands struct {
 	Token   tokenCommand   `cmd:"" help:"Print a new token, or revoke one."`
 	Hook    hookCommand    `cmd:"" help:"Add, list and delete the webhooks of a repository, an owner or the cluster."`
 	Usage   usageCommand   `cmd:"" help:"Show the bytes that repositories and owners store."`
+	Owner   ownerCommand   `cmd:"" help:"Suspend an owner, or export or delete all its repositories."`
 	Limits  limitsCommand  `cmd:"" help:"Show or change the limits on owners and tokens."`
 }
 

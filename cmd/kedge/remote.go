@@ -187,7 +187,7 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 // After a rollback, an administrator needs these commands to see what is left, and to close what it has opened, before resuming.
 var (
 	readsPastHolds    = []string{"export", "log", "repo show"}
-	worksWhileStopped = append([]string{"repo list", "repo set", "token revoke"}, readsPastHolds...)
+	worksWhileStopped = append([]string{"repo list", "repo set", "token revoke", "owner show", "owner suspend"}, readsPastHolds...)
 )
 
 // checkAllowed refuses what a copy or a stopped cluster does not take. A repair gives a copy only the bytes that it has lost.
@@ -244,6 +244,8 @@ func advise(err error) error {
 		next = "see kedge limits"
 	case refusal.Status == http.StatusForbidden && strings.HasPrefix(refusal.Message, `subject "`):
 		next = "a narrowed token keeps its subject; for another, mint one with --secret or --private-key"
+	case refusal.Status == http.StatusForbidden && strings.HasSuffix(refusal.Message, " is suspended"):
+		next = "only a token with admin access to all can use its repositories, or run kedge owner resume"
 	case refusal.Status == http.StatusForbidden && refusal.Code != "protected":
 		next = "use a token that allows it, such as one from kedge token --access admin"
 	case refusal.Status == http.StatusNotFound && refusal.Message == "repository not found":

@@ -19,7 +19,7 @@ import (
 
 type tokenCommand struct {
 	Mint   mintCommand   `cmd:"" default:"withargs" help:"Print a new token. This is what kedge token does by itself."`
-	Revoke revokeCommand `cmd:"" help:"Revoke a token, and all that were narrowed from it."`
+	Revoke revokeCommand `cmd:"" help:"Revoke a token and all that were narrowed from it, or all that a subject has."`
 }
 
 func (*tokenCommand) Help() string {
@@ -133,21 +133,35 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 }
 
 type revokeCommand struct {
-	Which string `arg:"" name:"token-or-id" help:"The token, or its id."`
+	Which string `arg:"" optional:"" name:"token-or-id" help:"The token, or its id."`
+	// The environment's subject is for minting, and must not be revoked by an oversight.
+	Subject    string        `env:"-" placeholder:"NAME" help:"Revoke every token that this subject has now, minted offline or not."`
+	ClockAhead time.Duration `env:"-" placeholder:"DURATION" help:"With --subject: how far the minter's clock may be ahead of this machine's, up to 24h. New tokens are refused for as long."`
 	// Exact lets a token be revoked by an id that its issuer chose. The gain was not measured. It is off because a subject,
 	// or an id that is badly copied, would be confirmed, and the token would go on working. Turn it on for an id that was
 	// read out of the token. See journal/decisions/revoked-with-proof.md.
-	Exact bool `help:"Take it for a token's id, though Kedge did not make it."`
+	Exact bool `help:"Take it for a token's id, though Kedge did not make it, or for a subject, though it looks like an account or a pattern."`
 	remoteFlags
 }
 
 func (*revokeCommand) Help() string {
-	return `Whoever has a token can revoke it. By its id, it can be revoked with a token that it was narrowed from, or an unlimited one. The status is 0 once every server has confirmed that it refuses the token, and that no change of the token's can still apply. It is 3 if the revocation is stored, and some server has not. With --bucket no server can be asked. Example:
+	return `Whoever has a token can revoke it. By its id, it can be revoked with a token that it was narrowed from, or an unlimited one. The status is 0 once every server has confirmed that it refuses the token, and that no change of the token's can still apply. It is 3 if the revocation is stored, and some server has not. With --bucket no server can be asked. Examples:
 
-    kedge token revoke "$LEAKED" --server https://git.example.com`
+    kedge token revoke "$LEAKED" --server https://git.example.com
+    kedge token revoke --subject globex-bot
+
+A subject is revoked with an unlimited token, and for good. Its later tokens work only if their iat is after the revocation, and not in the future.`
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
+	switch {
+	case (c.Which == "") == (c.Subject == ""):
+		return errors.New("give a token or its id, or else --subject")
+	case c.Subject != "":
+		return c.with(ctx, func(r *admin.Remote) error { return c.revokeSubject(ctx, r) })
+	case c.ClockAhead > 0:
+		return errors.New("--clock-ahead is for --subject")
+	}
 	return c.with(ctx, func(r *admin.Remote) error {
 		request := api.Revocation{ID: c.Which, Exact: c.Exact}
 		text := trimPasted(c.Which) // An id is taken exactly, since a platform may have put spaces in it.
@@ -173,11 +187,24 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	})
 }
 
-// unheard counts the servers that have not confirmed a revocation.
+func (c *revokeCommand) revokeSubject(ctx context.Context, r *admin.Remote) error {
+	request := api.Revocation{Subject: c.Subject, Exact: c.Exact, IssuedThrough: time.Now().Add(c.ClockAhead).UTC()}
+	done, err := client.Call[api.Revoked](ctx, &r.Client, http.MethodPost, "tokens/revoke", nil, request)
+	if err != nil {
+		return err
+	}
+	which := fmt.Sprintf("any token of the subject %q whose iat is missing, or up to %s", c.Subject, done.IssuedThrough.Format(time.RFC3339))
+	if done.Unheard > 0 {
+		return cmp.Or(c.print(done, "The revocation is stored. Within %d s, every server will refuse %s", done.BindsWithinSeconds, which), error(unheard(done.Unheard)))
+	}
+	return c.print(done, "Every server refuses %s", which)
+}
+
+// unheard counts the servers that have not confirmed a revocation or a suspension.
 type unheard int
 
 func (n unheard) Error() string {
-	return fmt.Sprintf("not confirmed by %d of the servers, so a change that the token has already sent may still apply. Run this again, with --server, "+
+	return fmt.Sprintf("not confirmed by %d of the servers, so a change that has already been sent may still apply. Run this again, with --server, "+
 		"until it is. A server that has crashed cannot confirm for an hour: meanwhile, kedge log shows what has applied", int(n))
 }
 

@@ -72,6 +72,10 @@ type Grant struct {
 	Parents []string
 	// ChargedTo, unless empty, is the [Grant.Payer] of the token that this one was narrowed from.
 	ChargedTo string
+	// Issued is the iat of the token, or of the first that it was narrowed from. It is zero if that has none.
+	Issued int64
+	// Owner is no part of a token. Unless it is empty, it is the owner of the repository that a request uses, whose suspension stops the request.
+	Owner string
 
 	// ancestor, unless empty, is the issuer's token that this is, or was narrowed from.
 	ancestor string
@@ -170,6 +174,7 @@ func (g *Grant) Narrow(want Grant) (Grant, error) {
 		Checks:      slices.Clone(want.Checks),
 		Expires:     want.Expires,
 		Parents:     append(slices.Clone(g.Parents), g.ID),
+		Issued:      g.Issued,
 		ancestor:    g.ancestor,
 	}
 	if want.Agent != "" {

@@ -46,6 +46,7 @@ func FromRequest(r *http.Request) string {
 }
 
 // Mint signs a token for the grant with the cluster's secret, under a random id if it has none.
+// A narrowed token is as old as its parent, so that it cannot outlive a revocation of their subject.
 func (k *Keys) Mint(g Grant) (string, error) {
 	if err := g.check(); err != nil {
 		return "", fmt.Errorf("mint token: %w", err)
@@ -55,6 +56,11 @@ func (k *Keys) Mint(g Grant) (string, error) {
 		Scope:            token.Scope{Agent: g.Agent, Repos: g.Repos, Access: g.Access, RefPrefixes: g.RefPrefixes, View: g.View, NoCreate: g.NoCreate, Checks: g.Checks},
 		Parents:          g.Parents,
 		ChargedTo:        g.ChargedTo,
+	}
+	if g.Issued != 0 {
+		claims.IssuedAt = jwt.NewNumericDate(time.Unix(g.Issued, 0))
+	} else if len(g.Parents) == 0 {
+		claims.IssuedAt = jwt.NewNumericDate(k.Now())
 	}
 	if g.ancestor != "" {
 		claims.Ancestor = k.ancestors.Seal(g.ancestor)
@@ -168,6 +174,9 @@ func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 		Parents:     c.Parents,
 		ChargedTo:   c.ChargedTo,
 	}
+	if c.IssuedAt != nil {
+		grant.Issued = c.IssuedAt.Unix()
+	}
 	grant.signers = []Signer{k.signerOfToken(parsed, text[:strings.LastIndexByte(text, '.')], issuer)}
 	switch err := grant.check(); {
 	case err != nil:
@@ -207,8 +216,8 @@ var partOfToken = regexp.MustCompile(`eyJ[\w-]*\.`)
 // No list of tokens is kept, so only an id that Kedge has made can be told, by the checksum at its end.
 func CheckID(id string) error {
 	if id != withCheck(id[:max(0, strings.LastIndexByte(id, '-'))]) {
-		return errors.New("nothing was revoked: that is neither a whole token nor an id that Kedge has made, and a subject cannot be revoked; " +
-			"give the token or its id, with nothing before or after it, or add --exact (\"exact\" in the API) if you have read that id out of the token")
+		return errors.New("nothing was revoked: that is neither a whole token nor an id that Kedge has made; for a subject give --subject; " +
+			"otherwise give the token or its id, with nothing before or after it, or add --exact (\"exact\" in the API) if you have read that id out of the token")
 	}
 	return nil
 }

@@ -165,6 +165,8 @@ var doorRows = map[string]doorRow{
 	"POST /api/v1/hooks":                             {effect: tokenOnly, target: "/api/v1/hooks", body: text(`{"repos": "{owner}-none/*", "url": "http://127.0.0.1:1/"}`)},
 	"DELETE /api/v1/hooks/{id}":                      {effect: tokenOnly, target: "/api/v1/hooks/{hook}"},
 	"GET /api/v1/usage":                              {effect: tokenOnly, target: "/api/v1/usage?repos={owner}/*"},
+	"GET /api/v1/owners/{owner}":                     {effect: tokenOnly, target: "/api/v1/owners/{owner}"},
+	"PATCH /api/v1/owners/{owner}":                   {effect: tokenOnly, target: "/api/v1/owners/{owner}-none", body: text(`{"suspended": true}`)},
 	"GET /api/v1/limits":                             {effect: tokenOnly, target: "/api/v1/limits"},
 	"PATCH /api/v1/limits":                           {effect: tokenOnly, target: "/api/v1/limits", body: text(`{"account": "subject:{owner}", "limits": {"refs": 1}}`)},
 

@@ -99,6 +99,7 @@ func lateStories() map[string]map[string]lateStory {
 			s.call("PATCH", "/api/v1/limits", `{"account": "subject:{owner}", "limits": {"refs": `+value+`}}`)
 		}
 	}
+	suspend := func(s *scene) { s.call("PATCH", "/api/v1/owners/{owner}", `{"suspended": true}`) }
 	waits := func(newer func(*scene)) lateStory {
 		return lateStory{"", apiRepo + "/merges" + since, waitOnGated, withGate, newer}
 	}
@@ -178,6 +179,9 @@ func lateStories() map[string]map[string]lateStory {
 		"POST /api/v1/hooks": {
 			"": {"/api/v1/hooks", "/api/v1/hooks" + since, `{"repos": "{owner}-none/*", ` + hook, nil, hookComesAndGoes("/api/v1/hooks", `{"repos": "{owner}-none/*", `+hook)},
 		},
+		"PATCH /api/v1/owners/{owner}": {
+			"": {"/api/v1/owners/{owner}", "/api/v1/owners/{owner}" + since, `{"suspended": false}`, suspend, suspend},
+		},
 		"PATCH /api/v1/limits": {
 			"changed": {"/api/v1/limits", "/api/v1/limits" + since, `{"account": "subject:{owner}", "limits": {"refs": 1}}`, nil, limit("1000")},
 			"cleared": {"/api/v1/limits", "/api/v1/limits" + since, `{"account": "subject:{owner}", "limits": {"refs": 1}}`, limit("5"), limit("null")},
@@ -247,7 +251,8 @@ func (s *scene) allFacts() string {
 		Accounts map[string]struct{ Limits map[string]int }
 	}
 	must(0, json.Unmarshal([]byte(s.call("GET", "/api/v1/limits", "")), &limits))
-	return fmt.Sprint(facts, limits.Accounts["subject:"+s.name])
+	suspended := strings.Contains(s.call("GET", "/api/v1/owners/{owner}", ""), `"suspended":true`)
+	return fmt.Sprint(facts, limits.Accounts["subject:"+s.name], suspended)
 }
 
 func (story lateStory) tell(s *scene, method string, twice bool, after func(*scene)) {

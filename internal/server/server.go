@@ -368,7 +368,7 @@ func (s *server) assemble(others peers) {
 		// A [Local] server has no flow control until it serves.
 		TakeTurns: func(ctx context.Context, urgent bool) context.Context { return s.flow.Upkeep(ctx, urgent) },
 	})
-	revocations := revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others, Passive: others == nil}
+	revocations := revocation.Config{Bucket: s.bucket, Replicas: s.replicas, Peers: others, Passive: others == nil, Now: s.Keys.Now}
 	if !revocations.Passive {
 		revocations.File = s.cache.PathFor("revoked")
 	}
@@ -379,6 +379,7 @@ func (s *server) assemble(others peers) {
 
 	s.uploadPack = upload.NewServer(s.cache.TempDir(), s.memoBytes())
 	s.gate = &access.Gate{Keys: s.Keys, PreviousKeys: s.PreviousKeys, Replicas: s.replicas, Revoked: s.revoked.Check, InFlight: &s.revoked.InFlight}
+	s.gate.Suspended = s.revoked.CheckOwner
 	s.gate.Spellings = spelling.New(s.bucket, s.replicas, s.Log)
 	s.gate.Lander = land.New(land.Config{
 		Replicas: s.replicas, Limits: s.Limits, Now: s.Now, Log: s.Log, Metrics: s.metrics,

@@ -70,7 +70,7 @@ var onConnections = []*attack{
 	// No attacker is an operator, so all of these are refused.
 	{name: "operators-routes", needs: auth.Read, clients: 256, body: same(func(turn) []byte { return []byte("{}") }), lines: lines(
 		"GET /-/cluster", "GET /-/cluster/report", "POST /api/v1/sweep", "GET /api/v1/limits", "PATCH /api/v1/limits",
-		"GET /api/v1/hooks", "POST /api/v1/hooks", "DELETE /api/v1/hooks/{n}",
+		"GET /api/v1/hooks", "POST /api/v1/hooks", "DELETE /api/v1/hooks/{n}", "GET /api/v1/owners/{n}", "PATCH /api/v1/owners/{n}",
 	)},
 }
 

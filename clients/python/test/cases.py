@@ -40,6 +40,10 @@ def perform(client: kedge.Client, operation: str, repo: str, *args: str) -> Iter
         case "cancel":
             client.cancel_wait(repo, args[0])
             yield "done"
+        case "suspend":
+            yield str(client.change_owner(repo, {"suspended": True})["servers_unheard"])
+        case "revoke-subject":
+            yield str(client.revoke_token({"subject": repo})["servers_unheard"])
         case "purge":
             yield from client.purge(repo, {"objects": []})["purged"]
         case "forks":

@@ -33,6 +33,10 @@ async function* perform(client: Client, [operation, repo, ...args]: string[]): A
     case "cancel":
       await client.cancelWait(repo, args[0]);
       return yield "done";
+    case "suspend":
+      return yield String((await client.changeOwner(repo, { suspended: true })).servers_unheard);
+    case "revoke-subject":
+      return yield String((await client.revokeToken({ subject: repo })).servers_unheard);
     case "purge":
       return yield* (await client.purge(repo, { objects: [] })).purged;
     case "forks":

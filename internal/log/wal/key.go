@@ -57,6 +57,12 @@ func ParseRepo(name string) (Repo, error) {
 // ReservedOwner owns the logs that Kedge keeps for itself.
 const ReservedOwner = "_kedge"
 
+// Owner returns the first part of the name.
+func (r Repo) Owner() string {
+	owner, _, _ := strings.Cut(string(r), "/")
+	return owner
+}
+
 // Reserved reports whether no client may use the repository.
 func (r Repo) Reserved() bool { return strings.HasPrefix(string(r), ReservedOwner+"/") }
 

@@ -83,6 +83,8 @@ type Gate struct {
 	Replicas *propose.Set
 	// Revoked fails for a token that is revoked, or may be. It may be nil.
 	Revoked func(context.Context, *auth.Grant) error
+	// Suspended fails for an owner that is suspended, or may be. It may be nil.
+	Suspended func(ctx context.Context, owner string) error
 	// InFlight may be nil.
 	InFlight *InFlight
 	// PreviousKeys has the secrets that were replaced. It may be nil.
@@ -145,7 +147,7 @@ func (g *Gate) Ended(ctx context.Context, grant *auth.Grant, signers []auth.Sign
 		}
 	}
 	err := g.Recheck(ctx, grant)
-	if denial, ok := errors.AsType[*Denial](err); ok && denial.Cause == Unauthenticated {
+	if denial, ok := errors.AsType[*Denial](err); ok {
 		return denial.Reason, nil
 	}
 	return "", errors.Join(err, undecided)
@@ -180,13 +182,20 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 		return nil, denial
 	}
 	c := &Caller{request: r, door: door{gate: g, replica: g.Replicas.Open(repo), token: grant, unlessPublic: denial, creates: r.Creates}}
-	if denial == nil {
-		c.Grant = grant
-	} else if err := c.door.admitIfPublic(ctx); err != nil {
-		c.Close()
-		return nil, err
+	var err error
+	if denial != nil {
+		err = c.door.admitIfPublic(ctx)
 	}
-	if err := c.countRequest(); err != nil {
+	if err == nil {
+		err = c.door.enter(ctx)
+	}
+	if denial == nil {
+		c.Grant = c.door.token
+	}
+	if err == nil {
+		err = c.countRequest()
+	}
+	if err != nil {
 		c.Close()
 		return nil, err
 	}

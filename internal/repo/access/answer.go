@@ -18,6 +18,8 @@ const UncheckedBytes = 256 << 10
 // An Answer learns which token its request was admitted with, so that whatever sends it can ask whether it may go on.
 type Answer struct {
 	admitted atomic.Pointer[admission]
+	// visits is the last of them.
+	visits atomic.Pointer[visit]
 	// unchecked counts the bytes since the last check, and cut is the check that has failed. They are the sender's.
 	unchecked int
 	cut       error
@@ -48,7 +50,7 @@ func AnswerOf(ctx context.Context) *Answer {
 	return new(Answer)
 }
 
-// MaySend precedes each write. It fails if the token has been revoked, or has lost its key. Its expiry cuts no
+// MaySend precedes each write. It fails if the token has been revoked or has lost its key, or an owner is suspended. Its expiry cuts no
 // answer, since a clone may take longer than a token lasts. While the revocations cannot be read, it waits.
 func (a *Answer) MaySend(ctx context.Context, bytes int) error {
 	if a.cut == nil && a.unchecked+bytes > UncheckedBytes {
@@ -63,12 +65,14 @@ func (a *Answer) MaySend(ctx context.Context, bytes int) error {
 func (a *Answer) IsCut() bool { return a.cut != nil }
 
 func (a *Answer) check(ctx context.Context) error {
-	admitted := a.admitted.Load()
-	if admitted == nil {
-		return nil
-	}
 	for {
-		err := admitted.gate.checkRevoked(ctx, admitted.grant)
+		var err error
+		if admitted := a.admitted.Load(); admitted != nil {
+			err = admitted.gate.checkRevoked(ctx, admitted.grant)
+		}
+		for v := a.visits.Load(); v != nil && err == nil; v = v.earlier {
+			err = v.check(ctx)
+		}
 		if !errors.Is(err, replica.ErrUnconfirmed) {
 			return err
 		}

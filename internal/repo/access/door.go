@@ -23,6 +23,8 @@ type door struct {
 	replica *propose.Proposer
 	// token is nil if the request has none. It need not give access to this repository.
 	token *auth.Grant
+	// visit is zero if no suspension binds the request.
+	visit visit
 	// unlessPublic is nil if the token gives access. Otherwise it is the answer
 	// to a request for a repository that is not public.
 	unlessPublic error
@@ -46,7 +48,9 @@ type door struct {
 }
 
 func (d *door) checkToken(ctx context.Context) error {
-	if d.uploading || d.token == nil {
+	if d.token == nil {
+		return d.visit.check(ctx)
+	} else if d.uploading {
 		return d.gate.checkRevoked(ctx, d.token)
 	}
 	return d.gate.Recheck(ctx, d.token)

@@ -161,7 +161,7 @@ func (k *step) land(members wal.Members) error {
 		if err != nil {
 			return err
 		}
-		r, reason, err := k.resume(k.ctx, w)
+		r, reason, err := k.resume(k.ctx, k.snapshot.Repo, w)
 		if err != nil {
 			return err
 		} else if reason != "" {
@@ -218,7 +218,7 @@ func (k *step) stackOn(commit git.ID) (*stack, error) {
 
 // add decides one change. Only what the branch itself says of it is final, since the chain may yet fail.
 func (k *step) add(candidate *stack, w wal.Wait) error {
-	r, reason, err := k.resume(k.ctx, w)
+	r, reason, err := k.resume(k.ctx, k.snapshot.Repo, w)
 	if err != nil {
 		return err
 	}

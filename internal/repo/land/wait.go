@@ -44,6 +44,8 @@ type storedOrder struct {
 	// Signers, and when a server still trusted them, are stored from format 7 on.
 	Signers           []auth.Signer `cbor:"200,keyasint,omitempty"`
 	TrustedUnixMicros int64         `cbor:"201,keyasint,omitempty"`
+	// Issued is stored from format 9 on. No subject was revoked before that.
+	Issued int64 `cbor:"202,keyasint,omitempty"`
 }
 
 // beginWait logs a landing that has been tried, and is to wait for its checks.
@@ -52,6 +54,9 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, o
 		Strategy: r.Strategy, Old: r.Old, Message: r.Message, Author: r.Author, Committer: r.Committer, Options: r.Options,
 		Administers: r.Administers, Token: r.Grant.ID, Parents: r.Grant.Parents, ExpiresUnix: r.Grant.Expires.Unix(), Accounts: r.Accounts,
 		Signers: r.Grant.Signers(), TrustedUnixMicros: r.Arrived.UnixMicro(),
+	}
+	if t.Format() >= wal.Format9 {
+		stored.Issued = r.Grant.Issued
 	}
 	order, err := cbor.Marshal(stored)
 	if err != nil {
@@ -183,7 +188,7 @@ func (l *Lander) landReady(ctx context.Context, p *propose.Proposer) (failure er
 }
 
 // resume returns the request of a waiting landing, and why its token no longer allows it, if it does not.
-func (l *Lander) resume(ctx context.Context, w wal.Wait) (r Request, ended string, err error) {
+func (l *Lander) resume(ctx context.Context, repo wal.Repo, w wal.Wait) (r Request, ended string, err error) {
 	var stored storedOrder
 	if err := decoding.Unmarshal(w.Order, &stored); err != nil {
 		return r, "", fmt.Errorf("read the landing of %s: %w", w.Source, err)
@@ -196,14 +201,14 @@ func (l *Lander) resume(ctx context.Context, w wal.Wait) (r Request, ended strin
 			Message: stored.Message, Author: stored.Author, Committer: stored.Committer,
 		},
 		Options: stored.Options, Identity: w.Request(), Arrived: time.Now(), Accounts: stored.Accounts, Administers: stored.Administers,
-		Grant: &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Agent: w.Agent, Expires: expires},
+		Grant: &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Agent: w.Agent, Expires: expires, Issued: stored.Issued, Owner: repo.Owner()},
 	}
 	ended, err = l.Ended(ctx, r.Grant, stored.Signers, time.UnixMicro(stored.TrustedUnixMicros))
 	return r, ended, err
 }
 
 func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State, w wal.Wait) error {
-	r, reason, err := l.resume(ctx, w)
+	r, reason, err := l.resume(ctx, s.Repo, w)
 	newOrder := func() *order {
 		o := l.newOrder(s.Repo, r)
 		o.Landing.Actor, o.Landing.Agent = w.Actor, w.Agent

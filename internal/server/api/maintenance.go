@@ -62,7 +62,7 @@ func collect(x *exchange, c collection) error {
 	if err := requireLog(x); err != nil {
 		return err
 	}
-	c.Lineage = x.grant.Lineage()
+	c.Lineage, c.Subject, c.Issued, c.Owner = x.grant.Lineage(), x.grant.Subject, x.grant.Issued, x.grant.Owner
 	if relayed, err := relayToPrimary(x, c); relayed {
 		return err
 	}
@@ -77,8 +77,10 @@ type collection struct {
 	BreakClones bool
 	// Purge, unless nil, makes it a purgeCall.
 	Purge *maintain.PurgeRequest `json:",omitempty"`
-	// Lineage is that of the client's token, so that the server which does the work can tell when that is revoked.
-	Lineage []string
+	// The rest is of the client's grant, so that the server which does the work can tell when that is revoked.
+	Lineage        []string
+	Subject, Owner string
+	Issued         int64
 }
 
 func (c collection) call() string {
@@ -119,7 +121,7 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 	defer cost.Of(ctx).Pause()
 	x := &exchange{Handler: h, ctx: ctx, r: &http.Request{Pattern: c.call(), URL: &url.URL{Path: string(c.Repo)}}}
 	if last := len(c.Lineage) - 1; last >= 0 {
-		x.grant = &auth.Grant{ID: c.Lineage[last], Parents: c.Lineage[:last]}
+		x.grant = &auth.Grant{ID: c.Lineage[last], Parents: c.Lineage[:last], Subject: c.Subject, Issued: c.Issued, Owner: c.Owner}
 	}
 	work := func(ctx context.Context, progress func(string)) (any, error) {
 		report, err := h.collector(c)(ctx, progress)

@@ -33,7 +33,10 @@ type route struct {
 	parameters string
 }
 
-const repoPath = "repos/{owner}/{name}"
+const (
+	repoPath  = "repos/{owner}/{name}"
+	ownerPath = "owners/{owner}"
+)
 
 var routes = []route{
 	{"GET", "openapi.json", anyone, describeAPI, ""},
@@ -96,6 +99,8 @@ var routes = []route{
 	{"GET", "tokens/self", anyToken, describeToken, ""},
 	{"POST", "tokens/revoke", anyToken, revokeToken, ""},
 
+	{"GET", ownerPath, anyToken, describeOwner, ""},
+	{"PATCH", ownerPath, anyToken, changeOwner, "since"},
 	{"GET", "usage", anyToken, listUsage, "repos by_owner after limit"},
 	{"GET", "limits", anyToken, listLimits, ""},
 	{"PATCH", "limits", anyToken, changeLimits, "since"},

@@ -67,6 +67,7 @@ func TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen(t *testing.T) {
 		"names a position by its nature":               {"POST ~/bundle/consent", "DELETE ~/dropped"},
 		"changes no repository's refs or settings": {
 			"POST ~/skip", "POST ~/verify", "POST ~/hooks", "DELETE ~/hooks/{id}", "POST hooks", "DELETE hooks/{id}", "POST tokens", "POST tokens/revoke", "PATCH limits",
+			"PATCH " + ownerPath,
 		},
 	}
 	_, admins := start(t, 1)

@@ -103,6 +103,9 @@ func createSharedHook(x *exchange) error {
 	if !x.grant.Administers(request.Repos) {
 		return problem(http.StatusForbidden, "this needs admin access to all of %s, and all refs", request.Repos)
 	}
+	if err := x.Gate.CheckOwner(x.ctx, x.grant, owner); err != nil {
+		return err
+	}
 	hook, err := request.check()
 	if err != nil {
 		return err

@@ -3,9 +3,12 @@ package api
 import (
 	"errors"
 	"net/http"
+	"regexp"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/revocation"
@@ -44,11 +47,14 @@ type Token struct {
 	Token   string   `json:"token,omitempty"`
 }
 
-// A Revocation names a token by its text or by its id.
+// A Revocation names a token by its text or by its id, or all those of a subject.
 type Revocation struct {
-	Token string `json:"token,omitempty"`
-	ID    string `json:"id,omitempty"`
-	// Exact says that ID is a token's, though Kedge did not make it. The gain was not measured. It is off because a subject,
+	Token   string `json:"token,omitempty"`
+	ID      string `json:"id,omitempty"`
+	Subject string `json:"subject,omitempty"`
+	// IssuedThrough is for a subject whose minter's clock may be ahead. Only a time after the server's counts.
+	IssuedThrough time.Time `json:"issued_through,omitzero"`
+	// Exact says that ID is a token's, though Kedge did not make it, or that Subject is one, though it looks like a mistake. The gain was not measured. It is off because a subject,
 	// or an id that is badly copied, would be confirmed, and the token would go on working. Turn it on for an id that was
 	// read out of the token. See journal/decisions/revoked-with-proof.md.
 	Exact bool `json:"exact,omitempty"`
@@ -61,6 +67,8 @@ type Revoked struct {
 	// those within BindsWithinSeconds.
 	Unheard            int `json:"servers_unheard"`
 	BindsWithinSeconds int `json:"binds_within_seconds"`
+	// IssuedThrough is the last iat of a subject's that is revoked.
+	IssuedThrough time.Time `json:"issued_through,omitzero"`
 }
 
 func tokenOf(g *auth.Grant, text string) Token {
@@ -105,8 +113,12 @@ func revokeToken(x *exchange) error {
 	r := revocation.Request{Actor: x.grant.Subject, ID: request.ID, Until: x.grant.Expires}
 	mayBeOthers := false
 	switch {
-	case (request.Token == "") == (request.ID == ""):
-		return invalid("give either the token or its id")
+	case request.Subject != "" && request.Token+request.ID == "":
+		return revokeSubject(x, request)
+	case (request.Token == "") == (request.ID == ""), request.Subject != "":
+		return invalid("give either the token or its id, or else a subject")
+	case !request.IssuedThrough.IsZero():
+		return invalid("issued_through is for a subject")
 	case request.Token != "":
 		// Whoever has a token could revoke it in its own name.
 		grant, err := x.Gate.Keys.VerifyEarly(request.Token)
@@ -142,7 +154,48 @@ func revokeToken(x *exchange) error {
 			"revoke it by its text, or with a token that has admin access to *")
 	}
 	x.setPosition(result.Position)
-	return x.reply(http.StatusOK, Revoked{result.Position, result.Unheard, int(revocation.MaxAge.Seconds())})
+	return x.reply(http.StatusOK, revoked(result, time.Time{}))
+}
+
+func revoked(result revocation.Result, through time.Time) Revoked {
+	return Revoked{result.Position, result.Unheard, int(revocation.MaxAge.Seconds()), through}
+}
+
+// maxIssuedAhead bounds for how long a mistyped time can shut a subject out. Nothing takes a revocation back.
+const maxIssuedAhead = 25 * time.Hour
+
+// notASubject matches an account of the limits, a pattern, a token, and what was copied with space around it.
+var notASubject = regexp.MustCompile(`^(subject|owner|token):|\*$|^eyJ[\w-]*\.|^\s|\s$`)
+
+func revokeSubject(x *exchange, request Revocation) error {
+	now := x.Gate.Keys.Now()
+	switch {
+	case !revocation.Unlimited(x.grant):
+		return problem(http.StatusForbidden, "to revoke a subject needs admin access to all repositories and all refs")
+	case notASubject.MatchString(request.Subject) && !request.Exact:
+		return invalid(`nothing was revoked: give the subject alone, as its tokens' "sub" has it, or add --exact ("exact" in the API) if it is written so`)
+	case request.IssuedThrough.After(now.Add(maxIssuedAhead)):
+		return invalid("nothing was revoked: issued_through is more than a day after the server's time, %s", now.UTC().Format(time.RFC3339))
+	}
+	if err := flow.TicketOf(x.ctx).AwaitTurnToRevoke(false); err != nil {
+		return err
+	}
+	if err := x.Gate.Recheck(x.ctx, x.grant); err != nil {
+		return err
+	}
+	least := x.Gate.Keys.Now().Add(revocation.ClockMargin).Unix()
+	through := time.Unix(max(least, request.IssuedThrough.Unix()), 0).UTC()
+	result, err := x.Revocations.RevokeSubject(x.ctx, x.grant.Subject, request.Subject, through)
+	if errors.Is(err, revocation.ErrLevel) {
+		return errOlderWouldIgnore
+	} else if err != nil {
+		return err
+	}
+	// A token that is minted after the answer must work.
+	cost.Of(x.ctx).Pause()
+	clock.Sleep(x.ctx, time.Unix(least+1, 0).Sub(x.Gate.Keys.Now()))
+	x.setPosition(result.Position)
+	return x.reply(http.StatusOK, revoked(result, through))
 }
 
 func parentOf(g *auth.Grant) string {

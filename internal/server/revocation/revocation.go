@@ -1,4 +1,4 @@
-// Package revocation keeps the list of revoked tokens.
+// Package revocation keeps the list of revoked tokens and subjects, and of suspended owners.
 //
 // The list is the refs of a reserved repository, so it is ordered, durable,
 // checkpointed and collected as any other is. Each server keeps a snapshot of it, and
@@ -23,6 +23,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/commit"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -67,6 +68,8 @@ type Config struct {
 	Passive bool
 	// File, unless empty, is where a server keeps the list between its runs. No other cluster may use it.
 	File string
+	// Now is the clock by which tokens expire. If it is nil, that is the system's.
+	Now func() time.Time
 }
 
 // A List is one server's knowledge of what is revoked.
@@ -94,6 +97,9 @@ type List struct {
 
 // New returns a List, and begins to read it.
 func New(config Config) *List {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	l := &List{config: config, readLock: semaphore.NewWeighted(1), unsaved: make(chan struct{}, 1)}
 	l.notifying.turn = semaphore.NewWeighted(1)
 	l.ctx, l.stop = context.WithCancel(context.Background())
@@ -121,43 +127,53 @@ func (l *List) Close() {
 	l.cached.replace(nil)
 }
 
-// Check fails with an [*access.Denial] if a token, or one that it was narrowed
-// from, is revoked, and with another error if that cannot be told.
+// Check fails with an [*access.Denial] if a token, one that it was narrowed from or its subject is revoked,
+// or its [auth.Grant.Owner] is suspended. It fails with another error if that cannot be told.
 func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	if l.recent.revokes(grant) {
 		return errRevoked
 	}
-	switch age := time.Since(l.cached.confirmedAt()); {
-	case age > MaxAge:
-		if err := l.refresh(ctx, time.Now().Add(-MaxAge)); err != nil {
-			return err
-		}
-	case age > refreshAge:
-		l.refreshSoon()
+	if err := l.freshen(ctx); err != nil {
+		return err
 	}
 	revoked, err := l.cached.revokes(grant)
 	if err != nil {
-		revoked, err = l.repair(ctx, grant)
+		err = l.repair(ctx, func(list *refs.Map) (err error) {
+			revoked, err = isListed(list, grant)
+			return err
+		})
 	}
 	if revoked {
 		return errRevoked
 	}
+	if err == nil {
+		err = l.checkSubject(ctx, grant)
+	}
+	if err == nil && grant.Owner != "" {
+		err = l.CheckOwner(ctx, grant.Owner)
+	}
 	return err
 }
 
-// repair answers for a grant whose lookup met a corrupt ref table, and replaces the snapshot.
-func (l *List) repair(ctx context.Context, grant *auth.Grant) (revoked bool, err error) {
-	err = l.withReadLock(ctx, func(ctx context.Context) (err error) {
-		revoked, err = l.cached.revokes(grant)
-		if err == nil {
+// freshen returns once the cached list is no older than [MaxAge].
+func (l *List) freshen(ctx context.Context) error {
+	switch age := time.Since(l.cached.confirmedAt()); {
+	case age > MaxAge:
+		return l.refresh(ctx, time.Now().Add(-MaxAge))
+	case age > refreshAge:
+		l.refreshSoon()
+	}
+	return nil
+}
+
+// repair repeats a lookup that met a corrupt ref table, and replaces the snapshot.
+func (l *List) repair(ctx context.Context, lookup func(*refs.Map) error) error {
+	return l.withReadLock(ctx, func(ctx context.Context) error {
+		if l.cached.look(lookup) == nil {
 			return nil // Another request has repaired it.
 		}
-		return l.loadLocked(ctx, func(s *replica.Snapshot) (err error) {
-			revoked, err = isListed(s.Refs, grant)
-			return err
-		})
+		return l.loadLocked(ctx, func(s *replica.Snapshot) error { return lookup(s.Refs) })
 	})
-	return revoked, err
 }
 
 func (l *List) refreshSoon() {

@@ -40,27 +40,44 @@ type Result struct {
 
 // Unlimited reports whether a grant may do everything, and so revoke any token.
 func Unlimited(g *auth.Grant) bool {
-	return g.Allows("*", auth.Admin) && g.CoversAllRefs()
+	return g.Administers("*")
 }
 
 // Revoke logs a revocation, and tells every server. It may be repeated.
 func (l *List) Revoke(ctx context.Context, r Request) (Result, error) {
+	k := keyOf(r.Under, r.ID)
+	return l.record(ctx, r.Actor, k, always(entry{k.String(), sortable(r.Until.Unix())}))
+}
+
+// A draft returns the entry to log, and any updates that go with it.
+type draft func(*wal.State) (entry, []wal.Update, error)
+
+func always(e entry) draft {
+	return func(*wal.State) (entry, []wal.Update, error) { return e, nil, nil }
+}
+
+// record logs an entry of a key unless the list has it, stores its copy, and tells every server.
+func (l *List) record(ctx context.Context, actor string, k key, draft draft) (Result, error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
 	// What the log has lost must be found before the list changes again.
 	if _, err := l.relog(ctx); err != nil {
 		return Result{}, err
 	}
-	k := keyOf(r.Under, r.ID)
-	e := entry{k.String(), sortable(r.Until.Unix())}
-	var earlier wal.Position
-	position, err := change(ctx, c, r.Actor, func(s *wal.State) ([]wal.Update, error) {
+	var (
+		e       entry
+		earlier wal.Position
+	)
+	position, err := change(ctx, c, actor, func(s *wal.State) (others []wal.Update, err error) {
+		if e, others, err = draft(s); err != nil {
+			return nil, err
+		}
 		ref, logged, err := s.Refs.Get(e.keyName())
 		earlier = wal.Position(ref.Version)
 		if logged || err != nil {
 			return nil, err
 		}
-		return e.creation(), nil
+		return append(e.creation(), others...), nil
 	})
 	if err != nil {
 		return Result{}, err
