@@ -209,6 +209,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A mirror destroys nothing](decisions/mirror-destroys-nothing.md)
 1. [A mirror's pass is a plan that is judged whole](decisions/mirror-plan.md)
 1. [A token can lack the right to create repositories](decisions/no-create.md)
+1. [A subject's revocation and an owner's suspension are entries of the list of revocations](decisions/offboarding.md)
 1. [One meaning for a prefix](decisions/one-meaning-for-a-prefix.md)
 1. [One value says when a request began](decisions/one-origin.md)
 1. [Forks share pins, which shrink in place](decisions/pins.md)
