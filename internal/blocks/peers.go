@@ -26,7 +26,7 @@ const (
 	// owner of its own, which is not the zone's and asks that. So if 400 want a block at once, none sends it more than 20 times.
 	smallZone = 8
 	// A holder may keep a read waiting for holderPatience, and an owner for ownerPatience at each
-	// step. After that the bucket is asked, and so it is for all reads in the next backOffTime.
+	// step. After that the bucket is asked, and so it is for all reads in the next backOffTime, unless another owner has answered meanwhile.
 	holderPatience = 60 * time.Millisecond
 	ownerPatience  = time.Second
 	backOffTime    = 2 * time.Second
@@ -92,11 +92,18 @@ func (s *Store) askPeer(ctx context.Context, q question, l lane, dst []byte) boo
 	defer s.config.Watchdog.Watch(q.peer, giveUp)()
 
 	timed := phase.BeginCall(ctx, phase.OnPeersFile, "peer.read", q.Piece.Key)
+	begun := time.Now()
 	err := s.call(ctx, q.peer, q.call, dst)
+	if err == nil && q.Lane != forLog {
+		s.ownerAnswered.Store(time.Now().UnixNano())
+	}
 	timed.End(err)
 	cause := context.Cause(ctx)
 	if err != nil && errors.Is(cause, errTooSlow) {
-		q.resume.Store(time.Now().Add(backOffTime).UnixNano())
+		// While other owners answer, a cold zone that turned to the bucket would read each block there hundreds of times.
+		if q.Lane == forLog || s.ownerAnswered.Load() <= begun.UnixNano() {
+			q.resume.Store(time.Now().Add(backOffTime).UnixNano())
+		}
 		if q.Lane != forLog {
 			s.slowOwners.Store(q.peer.Name, time.Now())
 		}

@@ -101,6 +101,8 @@ type Store struct {
 	warmingResumes time.Time
 	// No holder, or no owner, is asked until these times in Unix nanoseconds, since one was too slow.
 	holdersResume, ownersResume atomic.Int64
+	// ownerAnswered is when one last did, likewise.
+	ownerAnswered atomic.Int64
 	// slowOwners has the time at which each last was too slow, by name.
 	slowOwners sync.Map
 

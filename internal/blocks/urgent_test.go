@@ -50,6 +50,21 @@ func TestRequestTakesFromTheBucketWhatAPeerIsSlowToSend(t *testing.T) {
 	}
 }
 
+func TestStuckOwnerSendsNoOtherReadToTheBucketWhileOthersAnswer(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, _ *world, s *server) {
+		s.answer = stuck
+		s.openFromPeer().Prefetch(0, blockBytes)
+		time.Sleep(ownerPatience / 2)
+		synctest.Wait()
+		s.answer = nil
+		must(0, s.openFromPeer().read(t.Context(), 0, 1))
+		time.Sleep(ownerPatience)
+		if s.reads.Load() != 1 || !s.asksOwners() {
+			t.Errorf("after %d reads of the bucket, want one, owners are asked: %t", s.reads.Load(), s.asksOwners())
+		}
+	})
+}
+
 func TestOverdueReadsOfTheBucketHaveAnAllowance(t *testing.T) {
 	inWorld(t, 2, func(t *testing.T, _ *world, s *server) {
 		s.answer = stuck
