@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -39,8 +40,11 @@ func (c *bucketCheckCommand) Run(ctx context.Context) error {
 	defer store.Close()
 	checking, cancel := context.WithTimeoutCause(ctx, c.Within, errors.New("time ran out (see --within)"))
 	defer cancel()
-	failed := 0
-	for _, r := range fitness.Check(checking, store) {
+	results, failed := fitness.Check(checking, store), 0
+	if !slices.ContainsFunc(results, func(r fitness.Result) bool { return r.Err == nil }) && bucket.Mistake(results[0].Err) != "" {
+		return fmt.Errorf("the store could not be checked: %w", results[0].Err)
+	}
+	for _, r := range results {
 		if r.Err == nil {
 			fmt.Printf("passed  %s\n", r.Promise)
 			continue

@@ -54,6 +54,10 @@ func (c *bucketCopyCommand) Run(ctx context.Context) error {
 	if c.Follow < 0 || c.Keep < 0 {
 		return errors.New("--follow and --keep must not be negative")
 	}
+	return outlastIf(ctx, c.Follow > 0, c.run)
+}
+
+func (c *bucketCopyCommand) run(ctx context.Context) error {
 	from, err := openBucket(ctx, c.From, "copy")
 	if err != nil {
 		return err

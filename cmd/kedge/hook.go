@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/api/client"
+	"kedge.dev/kedge/internal/server/revocation"
 )
 
 type hookCommand struct {
@@ -56,8 +57,16 @@ func (c *addHookCommand) Run(ctx context.Context) error {
 			return err
 		}
 		made.Repos = c.Repos
+		sayUnheard(made.Unheard, "may leave it out of the changes that they take")
 		return c.print(made, "Added hook %s, whose secret is %s", made.ID, made.Secret)
 	})
+}
+
+// sayUnheard is no failure, since a script that added the hook again would have two.
+func sayUnheard(servers int, effect string) {
+	if servers > 0 {
+		progress(fmt.Sprintf("Not confirmed by %d of the servers, which for up to %v %s.", servers, revocation.MaxAge, effect))
+	}
 }
 
 type listHooksCommand struct{ hookFlags }
@@ -90,6 +99,8 @@ func (c *deleteHookCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		unheard, _ := answer["unheard"].(float64)
+		sayUnheard(int(unheard), "may still post to it")
 		return c.print(answer, "Deleted hook %s", c.ID)
 	})
 }

@@ -4,14 +4,17 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"reflect"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"kedge.dev/kedge/internal/base/version"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/fence"
 )
 
@@ -50,6 +53,9 @@ func main() {
 	err := command.Run()
 	if command.Command() == "serve" && errors.Is(err, fence.ErrResumed) {
 		err = errors.Join(err, restart())
+	}
+	if advice := bucket.Mistake(err); advice != "" && !strings.Contains(err.Error(), advice) {
+		err = fmt.Errorf("%w (%s)", err, advice)
 	}
 	command.FatalIfErrorf(err)
 }

@@ -101,6 +101,10 @@ func (c *mirrorCommand) Validate() error {
 }
 
 func (c *mirrorCommand) Run(ctx context.Context) error {
+	return outlastIf(ctx, c.Follow > 0, c.run)
+}
+
+func (c *mirrorCommand) run(ctx context.Context) error {
 	c.onlyReads = c.ListDropped
 	return c.with(ctx, func(r *admin.Remote) (err error) {
 		o := admin.MirrorOptions{
@@ -196,6 +200,18 @@ func (c *mirrorCommand) show(done admin.Mirrored, first bool) (err error) {
 		return errors.Join(lfsLeftOut{done.LFSMissing, string(done.Repo) + " lacks them, or the other host does not speak Git LFS"}, err)
 	}
 	return lfsLeftOut{done.LFSMissing, "the source of " + string(done.Repo) + " lacks them"}
+}
+
+// outlastIf lets a command that is to keep running begin in an outage, as when it starts together with the servers.
+func outlastIf(ctx context.Context, follows bool, run func(context.Context) error) error {
+	if !follows {
+		return run(ctx)
+	}
+	err := admin.Outlast(ctx, progress, func() error { return run(ctx) })
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 // repeat makes one round, or with --follow more. A failure of the first ends it, since the arguments may be wrong.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/server/api"
 )
 
@@ -74,13 +76,15 @@ func retry(ctx context.Context, progress func(string), workDone func() int, atte
 	}
 }
 
-// Outlast repeats a read through outages and refusals for a rate, until ctx ends.
+// Outlast repeats a read, or other work that is safe to repeat, through outages and refusals for a rate, until ctx ends.
 func Outlast(ctx context.Context, progress func(string), read func() error) error {
 	for {
 		err := read()
 		refusal, isRefusal := errors.AsType[*api.Error](err)
 		isOverRate := isRefusal && refusal.Status == http.StatusTooManyRequests
-		if ctx.Err() != nil || (!isTransient(err) && !isOverRate) {
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		isOutage := (isTransient(err) && !isUntrusted) || (errors.Is(err, bucket.ErrUnavailable) && bucket.Mistake(err) == "")
+		if ctx.Err() != nil || (!isOutage && !isOverRate) {
 			return err
 		}
 		progress(fmt.Sprintf("Trying again (%v)", err))

@@ -43,7 +43,7 @@ type Info struct {
 	Key     string
 	Size    int64
 	Version Version
-	// Modified is by the store's clock, rounded down to a second.
+	// Modified is by the store's clock, in whole seconds. A store may round either way.
 	Modified time.Time
 }
 

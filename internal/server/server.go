@@ -409,7 +409,7 @@ func (s *server) assemble(others peers) {
 	}
 	s.api = api.New(api.Config{
 		Gate: s.gate, Bucket: s.bucket, LFS: s.lfs, Maintain: s.maintenance, Revocations: s.revoked,
-		DataKey: s.dataKey, AsUpkeep: func(ctx context.Context) context.Context { return s.flow.Upkeep(ctx, false) },
+		DataKey: s.dataKey, PrivateHooks: s.WebhookPrivate, AsUpkeep: func(ctx context.Context) context.Context { return s.flow.Upkeep(ctx, false) },
 		Peers: others, Limits: s.Limits, Now: s.Now, Log: s.Log, TempDir: s.cache.TempDir,
 	})
 	s.assembled.Store(true)

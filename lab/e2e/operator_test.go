@@ -77,11 +77,19 @@ func TestAMistakeStopsTheServerAndSaysWhatToDo(t *testing.T) {
 		refusing(400, "InvalidBucketName"):                  "check the name in --bucket",
 		refusing(403, "SignatureDoesNotMatch"):              "check AWS_ACCESS_KEY_ID",
 		refusing(400, "AuthorizationHeaderMalformed"):       "set AWS_REGION",
+		refusing(400, "IllegalLocationConstraintException"): "set AWS_REGION",
+		refusing(400, "InvalidRequest</Code><Message>required with Object Lock parameters</Message><Code>InvalidRequest"): "without a default retention",
 		"--bucket=s3://example":                             "set AWS_ACCESS_KEY_ID",
 		"--bucket=file://" + t.TempDir() + "/unmounted/git": "no such file or directory",
 	} {
 		_, err := c.Kedge("serve", "--listen=127.0.0.1:0", "--cache", t.TempDir(), "--secret", c.Secret, "--bucket", c.Bucket, flag)
 		checkSays(t, fmt.Sprint(err), advice)
+	}
+
+	elsewhere := refusing(400, "IllegalLocationConstraintException")
+	for _, command := range [][]string{{"repo", "list", elsewhere}, {"bucket", "check", strings.TrimPrefix(elsewhere, "--bucket=")}} {
+		_, err := c.Kedge(command...)
+		checkSays(t, fmt.Sprint(err), "set AWS_REGION")
 	}
 
 	// A secret that has leaked is replaced in one step, and then refused.
@@ -175,4 +183,31 @@ func TestTheBuildSaysWhichItIs(t *testing.T) {
 	if words := strings.Fields(printed); len(words) != 3 || c.Servers[0].Metric("kedge_build_info", words[1], words[2]) != 1 {
 		t.Errorf("--version printed %q, and the metric does not agree", printed)
 	}
+}
+
+func TestFollowingCopyBeginsInAnOutage(t *testing.T) {
+	c := start(t, config{})
+	seed(t, c, c.Servers[0].Remote("acme/web"), files{"a": "1"})
+	outage, log := c.Fault("error,client=copy"), t.TempDir()+"/log"
+	c.Background(log, "bucket", "copy", c.Bucket, "file://"+t.TempDir(), "--follow=50ms", "--work-dir", t.TempDir())
+	says := func(text string) func() bool {
+		return func() bool { said, _ := os.ReadFile(log); return strings.Contains(string(said), text) }
+	}
+	testcluster.Eventually(t, "the first failure", says("storage is unreachable"))
+	outage.End()
+	testcluster.Eventually(t, "a pass", says("it has every change"))
+}
+
+func TestHookCommandsSayThatAServerDidNotHear(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	c.Servers[1].Kill()
+	hook := func(args ...string) string {
+		log := t.TempDir() + "/log"
+		c.Background(log, append(append([]string{"hook"}, args...), "--server", c.Servers[0].URL, "--token", c.Token)...)
+		var said []byte
+		testcluster.Eventually(t, "the command's answer", func() bool { said, _ = os.ReadFile(log); return strings.Contains(string(said), "ed hook ") })
+		checkSays(t, string(said), "Not confirmed by 1 of the servers")
+		return regexp.MustCompile(`ed hook (\w+)`).FindStringSubmatch(string(said))[1]
+	}
+	hook("delete", "none/*", hook("add", "none/*", "https://ci.invalid/"))
 }

@@ -43,8 +43,10 @@ func adviceFor(err error) string {
 	switch status, code := statusOf(err), codeOf(err); {
 	case code == "NoSuchBucket" || code == "InvalidBucketName":
 		return "check the name in --bucket, or make that bucket"
-	case status == http.StatusMovedPermanently || code == "AuthorizationHeaderMalformed":
+	case status == http.StatusMovedPermanently || code == "AuthorizationHeaderMalformed" || code == "IllegalLocationConstraintException":
 		return "set AWS_REGION to the bucket's region"
+	case code == "InvalidRequest" && strings.Contains(err.Error(), "Object Lock"):
+		return "use a bucket without a default retention of Object Lock, since Kedge must delete and replace what it writes"
 	case code == "RequestTimeTooSkewed":
 		return "set this machine's clock"
 	case code == "QuotaExceeded":
@@ -58,7 +60,7 @@ func adviceFor(err error) string {
 // isDeferral reports whether a code says that the store did not take the request, and soon will.
 func isDeferral(code string) bool {
 	_, throttled := sdkretry.DefaultThrottleErrorCodes[code]
-	return throttled || strings.HasPrefix(code, "SlowDown") || isStaleToken(code)
+	return throttled || code == "KMS.ThrottlingException" || strings.HasPrefix(code, "SlowDown") || isStaleToken(code)
 }
 
 // isStaleToken reports whether a code refuses temporary credentials, which the store's clock may end before this machine's does.
@@ -76,7 +78,8 @@ func isTransient(err error) bool {
 		return false
 	default:
 		_, sdkRetries := sdkretry.DefaultRetryableErrorCodes[codeOf(err)]
-		return status < 300 || status >= 500 || sdkRetries || isDamaged(err)
+		passes := codeOf(err) == "IncompleteBody" || codeOf(err) == "TemporaryRedirect" // S3 redirects while a new bucket's name spreads.
+		return status < 300 || passes || status >= 500 || sdkRetries || isDamaged(err)
 	}
 }
 

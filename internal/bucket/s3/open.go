@@ -45,11 +45,17 @@ type location struct {
 
 var awsHost = regexp.MustCompile(`(?i)\.(amazonaws\.com(\.cn)?|api\.aws)$`)
 
+// bucketsOwnHost is how AWS prints a bucket's address. Its first part would be taken for the store, and the prefix for the bucket.
+var bucketsOwnHost = regexp.MustCompile(`(?i)^(.+)\.s3([.-](dualstack\.)?[a-z0-9-]+)?\.amazonaws\.com(\.cn)?$`)
+
 func parseLocation(text string) (location, error) {
 	u, err := url.Parse(text)
 	if err != nil || u.User != nil {
 		// The text may hold a password, so it stays out of the message.
 		return location{}, errors.New("bucket URL is malformed, or has credentials, which belong in AWS_* variables")
+	}
+	if named := bucketsOwnHost.FindStringSubmatch(u.Hostname()); named != nil && u.Scheme != "s3" {
+		return location{}, fmt.Errorf("bucket %q: write it as s3://%s%s, and set AWS_REGION to its region", text, named[1], u.Path)
 	}
 	l := location{atAWS: u.Scheme == "s3" || awsHost.MatchString(u.Hostname())}
 	switch path := strings.Trim(u.Path, "/"); u.Scheme {

@@ -48,8 +48,19 @@ func TestNamedProfileGivesItsRegion(t *testing.T) {
 	}
 }
 
+func TestEndpointsAtAWSAreNotTakenForBuckets(t *testing.T) {
+	for _, host := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com", "bucket.vpce-1a2b.s3.us-east-1.vpce.amazonaws.com"} {
+		if at, err := parseLocation("https://" + host + "/name"); err != nil || at.name != "name" {
+			t.Errorf("%s: %+v, %v", host, at, err)
+		}
+	}
+}
+
 func TestOpenRefusesBadURLs(t *testing.T) {
-	for _, url := range []string{"", "name", "s3://", "http://host", "http://host/", "ftp://host/name", "http://u:p@host/name", "s3://name?x=1"} {
+	for _, url := range []string{
+		"", "name", "s3://", "http://host", "http://host/", "ftp://host/name", "http://u:p@host/name", "s3://name?x=1",
+		"https://name.s3.eu-west-1.amazonaws.com/prefix", "https://na.me.s3.amazonaws.com/prefix",
+	} {
 		if _, err := Open(t.Context(), Config{URL: url}); err == nil {
 			t.Errorf("opened %q", url)
 		}

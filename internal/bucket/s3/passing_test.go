@@ -24,7 +24,7 @@ func refuse(w http.ResponseWriter, code string) {
 }
 
 func TestAllThatTheSDKRetriesOnlyDelaysACall(t *testing.T) {
-	codes := []string{"ExpiredToken", "InvalidToken"}
+	codes := []string{"ExpiredToken", "InvalidToken", "KMS.ThrottlingException", "IncompleteBody", "TemporaryRedirect"}
 	for code := range sdkretry.DefaultThrottleErrorCodes {
 		codes = append(codes, code)
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	Log         *slog.Logger
 	// DataKey seals the secrets of webhooks. It is nil outside a cluster.
 	DataKey auth.Sealer
+	// PrivateHooks says that the servers post to private addresses too.
+	PrivateHooks bool
 	// AsUpkeep returns a context whose work takes turns as the server's own upkeep does.
 	AsUpkeep func(context.Context) context.Context
 	// Peers is nil outside a cluster.

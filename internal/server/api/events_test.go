@@ -244,14 +244,23 @@ func TestWebhookIsTakenOverFromADeadSender(t *testing.T) {
 }
 
 func TestWebhookDoesNotReachAPrivateAddress(t *testing.T) {
-	c, admins := start(t, 1)
+	c, admins := start(t, 1, "--webhook-private")
 	a, r := admins[0], newReceiver(t)
 	a.create()
 	r.down.Store(true)
 	r.URL = strings.Replace(r.URL, "127.0.0.1", "localhost", 1)
 	r.subscribe(a, "")
+	// Only so can a default server come by a hook that is plainly private. A name that resolves to one meets the same guard.
+	a.server.Stop()
+	c.Flags = nil
+	a.server = c.Add()
+	for _, url := range []string{r.URL, "http://127.0.0.1:1", "http://[::1]:1", "http://ci.LOCALHOST.:1"} {
+		a.fails("invalid", "POST "+web+"/hooks", fmt.Sprintf(`{"url": %q}`, url))
+		a.fails("invalid", "POST hooks", fmt.Sprintf(`{"repos": "*", "url": %q}`, url))
+		a.fails("invalid", "POST "+web+"/forks", fmt.Sprintf(`{"name": "acme/fork", "hooks": [{"url": %q}]}`, url))
+	}
 	a.commit("main", "a", "1")
-	testcluster.Eventually(t, "the server has declined", func() bool { return strings.Contains(c.Servers[0].Log(), "address is private") })
+	testcluster.Eventually(t, "the server has declined", func() bool { return strings.Contains(a.server.Log(), "address is private") })
 	equal(t, "posts", r.refused.Load(), 0)
 	equal(t, "pending", get[Hooks](a, web+"/hooks").Hooks[0].Pending, true)
 	a.fails("invalid", "POST "+web+"/hooks", `{"url": "file:///etc/passwd"}`)

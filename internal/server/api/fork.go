@@ -60,7 +60,7 @@ func (n NewFork) options(x *exchange, child *access.Caller) (o fork.Options, sec
 			return o, nil, err
 		}
 		secrets = append(secrets, hook.Secret)
-		if hook.Secret, err = x.seal(hook.Secret); err != nil {
+		if hook.Secret, err = x.seal(hook); err != nil {
 			return o, nil, err
 		}
 		o.Hooks = append(o.Hooks, hook)

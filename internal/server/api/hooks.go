@@ -61,12 +61,16 @@ func (n NewHook) check() (hook wal.Hook, err error) {
 	return hook, err
 }
 
-// seal returns a hook's secret as the log has it. Under any key but the cluster's, no server could sign the hook's events.
-func (x *exchange) seal(secret string) (string, error) {
+// seal returns the secret of a checked hook as the log has it, unless no server would ever post the hook's events.
+// Under any key but the cluster's, none could sign them.
+func (x *exchange) seal(hook wal.Hook) (string, error) {
 	if x.DataKey == nil {
 		return "", invalid("only a server has the key that seals a webhook's secret: give --server and --token in place of --bucket")
 	}
-	return x.DataKey.Seal(secret), nil
+	if !x.PrivateHooks && webhook.IsPlainlyPrivate(webURL(hook.URL).Hostname()) {
+		return "", invalid("url has a private address, to which nothing would be posted: use a public one, or have the servers started with --webhook-private")
+	}
+	return x.DataKey.Seal(hook.Secret), nil
 }
 
 func createHook(x *exchange) error {
@@ -79,7 +83,7 @@ func createHook(x *exchange) error {
 		return err
 	}
 	secret := hook.Secret
-	if hook.Secret, err = x.seal(secret); err != nil {
+	if hook.Secret, err = x.seal(hook); err != nil {
 		return err
 	}
 	verdict, err := x.propose(ifAlive(func(s *wal.State) (_ wal.Entry, err error) {

@@ -114,7 +114,7 @@ func createSharedHook(x *exchange) error {
 	shared := wal.SharedHook{Repos: request.Repos, Hook: hook}
 	answer := sharedHookOf(shared)
 	answer.Secret = hook.Secret
-	if shared.Hook.Secret, err = x.seal(hook.Secret); err != nil {
+	if shared.Hook.Secret, err = x.seal(hook); err != nil {
 		return err
 	}
 	return share(x, since, wal.ShareHook{Add: &shared}, http.StatusCreated, answer)

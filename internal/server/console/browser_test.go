@@ -176,6 +176,13 @@ func TestBrowserRunsNothingFromARepository(t *testing.T) {
 	b.await(fmt.Sprintf(`text("#timeline li:first-child b") == %q && %s`, attack, clean))
 }
 
+func TestBrowserFollowsALinkFromAnotherSiteAndStaysSignedIn(t *testing.T) {
+	b := newBrowser(t, testcluster.Config{}, home)
+	b.do(chromedp.Navigate("data:text/html,<a href='" + b.origin + home + "/log'>review</a>"))
+	b.follow("a")
+	b.await(`all("#timeline li").length > 0`)
+}
+
 func TestBrowserWatchesTheCluster(t *testing.T) {
 	b := newBrowser(t, testcluster.Config{Servers: 3}, "/-/cluster")
 	b.await(`text("#summary") == "3 of 3 servers answering" && text("#repos a").includes("acme/web")`)
@@ -196,7 +203,7 @@ func TestBrowserWatchesTheCluster(t *testing.T) {
 	b.Servers[1].Stop()
 	testcluster.Eventually(t, "both have dropped out", func() bool { return strings.Count(b.page("/-/cluster/report"), "absentSeconds") == 2 })
 	b.open("/-/cluster")
-	b.await(`text("#summary.problem") == "1 of 3 servers answering" && text("#servers .problem") == "stopped,did not answer"`)
+	b.await(`text("#summary.problem") == "1 of 2 servers answering" && text("#servers [data-age]") == "did not answer,stopped" && all("#servers .problem").length == 1`)
 	b.Servers[1].Start()
 	b.await(`text("#summary") == "2 of 3 servers answering"`)
 }

@@ -135,9 +135,10 @@ func (v *visit) setSession(token string) {
 	base, known := reply.Base(v.r)
 	// A browser drops a secure cookie that comes over plain HTTP, and says in Origin whether its form did.
 	isPlain := base.Scheme == "http" || (!known && strings.HasPrefix(v.r.Header.Get("Origin"), "http://"))
+	// A link from another site must bring the cookie. No GET changes anything, and no other site may frame a page or read one.
 	cookie := &http.Cookie{
 		Name: cookieName, Value: token, Path: Prefix,
-		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: !isPlain,
+		HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: !isPlain,
 	}
 	if token == "" {
 		cookie.MaxAge = -1

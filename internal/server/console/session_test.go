@@ -22,7 +22,7 @@ func TestSigningIn(t *testing.T) {
 	if len(cookies) != 1 {
 		t.Fatalf("cookies: %v", cookies)
 	}
-	if c := cookies[0]; c.Value != s.Token || !c.HttpOnly || !c.Secure || c.SameSite != http.SameSiteStrictMode || c.Path != "/-/" {
+	if c := cookies[0]; c.Value != s.Token || !c.HttpOnly || !c.Secure || c.SameSite != http.SameSiteLaxMode || c.Path != "/-/" {
 		t.Errorf("cookie: %v", c)
 	}
 	for name, refused := range map[string]*http.Response{

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -37,6 +38,14 @@ func public(address netip.Addr) bool {
 	address = address.Unmap().WithZone("")
 	return address.IsGlobalUnicast() && !address.IsPrivate() &&
 		!slices.ContainsFunc(special, func(p netip.Prefix) bool { return p.Contains(address) })
+}
+
+// IsPlainlyPrivate reports whether a URL's host is private whatever a name server says.
+func IsPlainlyPrivate(host string) bool {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return !public(address)
+	}
+	return strings.HasSuffix("."+strings.ToLower(strings.TrimSuffix(host, ".")), ".localhost")
 }
 
 // newClient judges the address that is about to be dialled, since a name can

@@ -73,14 +73,17 @@ const mishapsOf = ({panics, failedUpkeep, diskRepairs}) => [
   diskRepairs && count(diskRepairs, "cache repair"),
 ].filter(Boolean);
 
+function absenceCell({absentSeconds}, className, text) {
+  return element("td", {class: className, colspan: 8, "data-age": absentSeconds ? ` for ${formatAge(absentSeconds)}` : ""}, text);
+}
+
+const stoppedRow = server => element("tr", {}, cell("dim", element("span", {class: "dot stopped", title: server.url}), server.name), absenceCell(server, "dim", "stopped"));
+
 function serverRow(server, change) {
   const troubles = troublesOf(server);
   const state = !server.vitals ? "down" : troubles.length ? "troubled" : "up";
   const name = cell("strong", element("span", {class: "dot " + state, title: server.url}), server.name);
-  if (!server.vitals) {
-    const age = server.absentSeconds ? ` for ${formatAge(server.absentSeconds)}` : "";
-    return element("tr", {}, name, element("td", {class: "problem", colspan: 8, "data-age": age}, server.stopped ? "stopped" : "did not answer"));
-  }
+  if (!server.vitals) return element("tr", {}, name, absenceCell(server, "problem", "did not answer"));
   const {at, values} = server.vitals;
   const tags = [
     ...troubles.map(text => element("span", {class: "tag trouble"}, text)),
@@ -125,7 +128,7 @@ function show(report) {
   const summary = document.getElementById("summary");
   summary.textContent = `${answered} of ${report.servers.length} servers answering` + (troubled ? `, ${troubled} in trouble` : "");
   summary.classList.toggle("problem", troubled > 0 || answered < report.servers.length);
-  document.getElementById("servers").replaceChildren(...report.servers.map(s => serverRow(s, latest.get(s.name).change)));
+  document.getElementById("servers").replaceChildren(...report.servers.map(s => serverRow(s, latest.get(s.name).change)), ...report.stopped.map(stoppedRow));
   const rows = report.repos.map(repoRow);
   const note = (className, text) => element("tr", {}, element("td", {class: className, colspan: 3}, text));
   if (!rows.length) rows.push(note("notice", "No server that answers has a replica of anything."));

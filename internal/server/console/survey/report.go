@@ -17,6 +17,8 @@ const maxRepos = 12
 // A Report is the cluster at about one moment.
 type Report struct {
 	Servers []Server `json:"servers"`
+	// Stopped has those that have lately drained and gone, as in a scale-down. They are not missed.
+	Stopped []Server `json:"stopped"`
 	// Repos has the repositories that are active on most servers.
 	Repos []*Repo `json:"repos"`
 	// MoreRepos counts the others that some server described.
@@ -29,9 +31,8 @@ type Server struct {
 	URL  string `json:"url"`
 	// Vitals is nil if the server did not answer.
 	Vitals *Vitals `json:"vitals"`
-	// AbsentSeconds is for how long it has been missed, and Stopped says that it drained first.
-	AbsentSeconds int  `json:"absentSeconds,omitempty"`
-	Stopped       bool `json:"stopped,omitempty"`
+	// AbsentSeconds is for how long it has been missed.
+	AbsentSeconds int `json:"absentSeconds,omitempty"`
 	// Unready is what its /readyz complains of, and Unreached counts the servers that answered and that it misses.
 	Unready   string `json:"unready,omitempty"`
 	Unreached int    `json:"unreached,omitempty"`
@@ -66,7 +67,7 @@ type Replica struct {
 // compile takes an answer, or nil, for each member.
 func compile(members []cluster.Member, answers []*answer) *Report {
 	repos := reposOf(answers)
-	report := &Report{Repos: []*Repo{}}
+	report := &Report{Repos: []*Repo{}, Stopped: []Server{}}
 	for i, member := range members {
 		server := Server{Name: member.Name, URL: member.URL, Roles: map[replica.Role]int{}}
 		if a := answers[i]; a != nil {
@@ -91,7 +92,7 @@ func compile(members []cluster.Member, answers []*answer) *Report {
 
 // addAbsences adds the servers that anyone misses, since this one may have started after they went.
 func (r *Report) addAbsences(answers []*answer) {
-	answered := map[string]bool{}
+	answered, drained := map[string]bool{}, map[string]bool{}
 	for _, server := range r.Servers {
 		answered[server.Name] = server.Vitals != nil
 	}
@@ -100,18 +101,24 @@ func (r *Report) addAbsences(answers []*answer) {
 			continue
 		}
 		for _, absent := range a.Absent {
+			drained[absent.Name] = drained[absent.Name] || absent.Stopped // Some may not have heard it say so.
 			switch answers, listed := answered[absent.Name]; {
 			case answers:
 				r.Servers[i].Unreached++
 			case !listed:
 				answered[absent.Name] = false
-				r.Servers = append(r.Servers, Server{
-					Name: absent.Name, URL: absent.URL, Stopped: absent.Stopped, AbsentSeconds: max(1, int(time.Since(absent.Since).Seconds())),
-				})
+				r.Servers = append(r.Servers, Server{Name: absent.Name, URL: absent.URL, AbsentSeconds: max(1, int(time.Since(absent.Since).Seconds()))})
 			}
 		}
 	}
 	slices.SortFunc(r.Servers, func(a, b Server) int { return cmp.Compare(a.Name, b.Name) })
+	r.Servers = slices.DeleteFunc(r.Servers, func(s Server) bool {
+		hasStopped := s.AbsentSeconds > 0 && drained[s.Name]
+		if hasStopped {
+			r.Stopped = append(r.Stopped, s)
+		}
+		return hasStopped
+	})
 }
 
 func reposOf(answers []*answer) map[wal.Repo]*Repo {

@@ -115,7 +115,7 @@ func TestWhatAnyServerMissesIsReported(t *testing.T) {
 		{Statuses: statuses}, {Absent: []cluster.Absence{gone}}, {Absent: []cluster.Absence{{Member: members[2]}, gone}},
 	})
 	s := report.Servers
-	if len(s) != 4 || !s[0].Stopped || s[0].AbsentSeconds < 60 || s[2].Unreached != 0 || s[3].Unreached != 1 || report.MoreRepos != 3 {
+	if len(s) != 3 || len(report.Stopped) != 1 || report.Stopped[0].AbsentSeconds < 60 || s[1].Unreached != 0 || s[2].Unreached != 1 || report.MoreRepos != 3 {
 		t.Errorf("want s0 stopped, s3 missing one server, and 3 more repositories: %+v", report)
 	}
 }
