@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -76,6 +77,14 @@ func retry(ctx context.Context, progress func(string), workDone func() int, atte
 	}
 }
 
+var hostDown = regexp.MustCompile(`returned error: (5\d\d|429)|Failed to connect|Could not resolve host|Connection (refused|reset|timed out)`)
+
+// isHostDown reports whether Git has failed for want of an answer.
+func isHostDown(err error) bool {
+	failure, ok := errors.AsType[*gitError](err)
+	return ok && hostDown.MatchString(failure.said)
+}
+
 // Outlast repeats a read, or other work that is safe to repeat, through outages and refusals for a rate, until ctx ends.
 func Outlast(ctx context.Context, progress func(string), read func() error) error {
 	for {
@@ -83,7 +92,7 @@ func Outlast(ctx context.Context, progress func(string), read func() error) erro
 		refusal, isRefusal := errors.AsType[*api.Error](err)
 		isOverRate := isRefusal && refusal.Status == http.StatusTooManyRequests
 		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		isOutage := (isTransient(err) && !isUntrusted) || (errors.Is(err, bucket.ErrUnavailable) && bucket.Mistake(err) == "")
+		isOutage := (isTransient(err) && !isUntrusted) || isHostDown(err) || (errors.Is(err, bucket.ErrUnavailable) && bucket.Mistake(err) == "")
 		if ctx.Err() != nil || (!isOutage && !isOverRate) {
 			return err
 		}

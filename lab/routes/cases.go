@@ -28,7 +28,7 @@ const (
 	newRepo = "PUT $newapi\n" + `POST $newapi/commits {"branch": "main", "message": "m", "files": [{"path": "f", "content": "$n"}]}` + "\n"
 	// newBranch makes the branch $n.
 	newBranch = `POST $api/commits {"branch": "$n", "message": "m", "files": [{"path": "$n", "content": "$n"}]}` + "\n"
-	newHook   = `POST $newapi/hooks {"url": "$server/healthz", "ref": "never"}` + "\n"
+	newHook   = `POST $newapi/hooks {"url": "http://ci.invalid/", "ref": "never"}` + "\n"
 	// newGate is newRepo with a check that main requires, and the branch topic at $id.
 	newGate = newRepo + `PATCH $newapi/settings {"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}]}]}
 		POST $newapi/commits {"branch": "topic", "message": "m", "files": [{"path": "g", "content": "$n"}]}` + "\n"
@@ -109,7 +109,7 @@ var Cases = []Case{
 	{Name: "token", Run: `POST /api/v1/tokens {"access": "read"}`},
 	{Name: "token-self", Run: "GET /api/v1/tokens/self"},
 	{Name: "revoke", Before: `POST /api/v1/tokens {"access": "read"}`, Run: `POST /api/v1/tokens/revoke {"id": "$id"}`},
-	{Name: "owner-hook", Run: `POST /api/v1/hooks {"repos": "$n/*", "url": "$server/healthz"}` + "\nGET /api/v1/hooks\nDELETE /api/v1/hooks/$id"},
+	{Name: "owner-hook", Run: `POST /api/v1/hooks {"repos": "$n/*", "url": "http://ci.invalid/"}` + "\nGET /api/v1/hooks\nDELETE /api/v1/hooks/$id"},
 	{Name: "hook-commands", Run: `kedge hook add "$n/*" $server/healthz && kedge hook list "$n/*" | cut -d' ' -f1 | xargs kedge hook delete "$n/*"`},
 	{Name: "usage", Run: "GET /api/v1/usage?repos=$repo"},
 	{Name: "limits", Run: "GET /api/v1/limits"},

@@ -60,7 +60,9 @@ func adviceFor(err error) string {
 // isDeferral reports whether a code says that the store did not take the request, and soon will.
 func isDeferral(code string) bool {
 	_, throttled := sdkretry.DefaultThrottleErrorCodes[code]
-	return throttled || code == "KMS.ThrottlingException" || strings.HasPrefix(code, "SlowDown") || isStaleToken(code)
+	// S3 redirects while a new bucket's name spreads.
+	passes := code == "KMS.ThrottlingException" || code == "IncompleteBody" || code == "TemporaryRedirect"
+	return throttled || passes || strings.HasPrefix(code, "SlowDown") || isStaleToken(code)
 }
 
 // isStaleToken reports whether a code refuses temporary credentials, which the store's clock may end before this machine's does.
@@ -78,8 +80,7 @@ func isTransient(err error) bool {
 		return false
 	default:
 		_, sdkRetries := sdkretry.DefaultRetryableErrorCodes[codeOf(err)]
-		passes := codeOf(err) == "IncompleteBody" || codeOf(err) == "TemporaryRedirect" // S3 redirects while a new bucket's name spreads.
-		return status < 300 || passes || status >= 500 || sdkRetries || isDamaged(err)
+		return status < 300 || status >= 500 || sdkRetries || isDamaged(err)
 	}
 }
 

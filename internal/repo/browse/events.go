@@ -90,6 +90,8 @@ var eventKinds = map[wal.EventKind]string{
 type EventPage struct {
 	Limit int
 	Wants func(ref string) bool
+	// Actor is as in an [EventQuery].
+	Actor string
 	// Shown, unless zero, is how many updates of an event are kept after the first Skip. The rest are counted.
 	// Forced updates then come first, and deletions next, so that no harmless one hides them.
 	Shown, Skip int
@@ -114,6 +116,9 @@ func (p *EventPage) Full() bool {
 func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	p.Through = e.Position
 	p.scanned++
+	if p.Actor != "" && e.Actor != p.Actor && !slices.ContainsFunc(e.Landed, func(l wal.Landed) bool { return l.Actor == p.Actor }) {
+		return nil
+	}
 	event := Event{
 		Position: e.Position, Kind: eventKinds[e.Kind], Time: time.UnixMilli(e.UnixMillis).UTC(),
 		Actor: e.Actor, Agent: e.Agent, RequestName: e.RequestName, Options: slices.Clone(e.Options),
@@ -209,7 +214,9 @@ type EventQuery struct {
 	Newest bool
 	Before wal.Position
 	// Ref, unless empty, is a full ref name, or a prefix followed by "*".
-	Ref   string
+	Ref string
+	// Actor, unless empty, must have made the event, or one of its landings.
+	Actor string
 	Limit int
 	// Shown and Skip are as for an [EventPage].
 	Shown, Skip int
@@ -218,7 +225,7 @@ type EventQuery struct {
 // Events returns a page of events. If it is full there may be more, beyond the
 // position that it went through.
 func (r *Repository) Events(q EventQuery) (*EventPage, error) {
-	page := &EventPage{repo: r, Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
+	page := &EventPage{repo: r, Actor: q.Actor, Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
 		if ref == q.Ref && strings.HasPrefix(ref, wal.KeptPrefix) {
 			return true // Whatever its view, a landing's sender has been told this name.
 		}

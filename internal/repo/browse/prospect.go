@@ -36,12 +36,8 @@ func ProspectOf(r *Repository, caller *access.Caller, target string, c Compariso
 		p.Hindrance = "the target is not a branch as it is now"
 		return p, err
 	}
-	for required := range r.Now.Settings.ChecksOf(branch) {
-		state, err := r.Now.Checks().StateOf(c.Source.ID, required)
-		if err != nil {
-			return p, err
-		}
-		p.RequiredChecks = append(p.RequiredChecks, RequiredCheck{required.Name, CheckStates[state], required.Reporters})
+	if p.RequiredChecks, err = r.RequiredChecks(branch, c.Source.ID); err != nil {
+		return p, err
 	}
 	checks, name, errChecks := r.Now.Checks().Judge(branch, c.Source.ID)
 	p.LandedAs, err = caller.LandedAs(r.ctx, r.Now, r.Objects(), branch, c.Source.ID)
@@ -65,6 +61,19 @@ func ProspectOf(r *Repository, caller *access.Caller, target string, c Compariso
 		p.MayLand = true
 	}
 	return p, nil
+}
+
+// RequiredChecks returns those that a commit needs to land on a branch.
+func (r *Repository) RequiredChecks(branch string, commit git.ID) ([]RequiredCheck, error) {
+	all := []RequiredCheck{}
+	for required := range r.Now.Settings.ChecksOf(branch) {
+		state, err := r.Now.Checks().StateOf(commit, required)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, RequiredCheck{required.Name, CheckStates[state], required.Reporters})
+	}
+	return all, nil
 }
 
 // branchAt returns the branch that a revision names, if that has a value now.

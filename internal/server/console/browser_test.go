@@ -179,7 +179,7 @@ func TestBrowserRunsNothingFromARepository(t *testing.T) {
 func TestBrowserFollowsALinkFromAnotherSiteAndStaysSignedIn(t *testing.T) {
 	b := newBrowser(t, testcluster.Config{}, home)
 	b.do(chromedp.Navigate("data:text/html,<a href='" + b.origin + home + "/log'>review</a>"))
-	b.follow("a")
+	b.await(`all("a").map(link => link.click()).length`)
 	b.await(`all("#timeline li").length > 0`)
 }
 

@@ -1,6 +1,8 @@
 package console
 
 import (
+	"cmp"
+	"errors"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -58,8 +60,11 @@ func (v *visit) startOfHistory(r *browse.Repository) (browse.LogCursor, error) {
 
 type commitPage struct {
 	browse.Commit
-	Checks []browse.Check
-	Diff   diffPage
+	// The checks are those of TargetRepo, unless that is empty. A fork's commit is checked where it is to land.
+	TargetRepo, Target string
+	Checks             []browse.Check
+	Required           []browse.RequiredCheck
+	Diff               diffPage
 }
 
 type diffPage struct {
@@ -80,12 +85,12 @@ func (p *commitPage) Body() string {
 }
 
 func (v *visit) commit() error {
-	page := &commitPage{}
+	page := &commitPage{TargetRepo: v.query.Get("target_repo")}
 	err := v.read(func(r *browse.Repository) (err error) {
 		if page.Commit, err = r.Resolve(v.r.PathValue("id")); err != nil {
 			return err
 		}
-		if page.Checks, err = r.Checks(page.ID); err != nil {
+		if err := page.readChecks(r, v.query.Get("target")); err != nil {
 			return err
 		}
 		base, err := r.ParentTree(page.Commit)
@@ -94,10 +99,37 @@ func (v *visit) commit() error {
 		}
 		return err
 	})
+	if err == nil && page.TargetRepo != "" {
+		err = v.readChecksElsewhere(page)
+	}
 	if err != nil {
 		return err
 	}
 	return v.show("commit", frame{Title: page.Subject(), Tab: "commits"}, page)
+}
+
+func (v *visit) readChecksElsewhere(page *commitPage) error {
+	other, err := v.caller.AlsoRead(v.r.Context(), page.TargetRepo)
+	if err != nil {
+		return err
+	}
+	defer other.Close()
+	return browse.Read(v.ctx, other, 0, func(r *browse.Repository) error { return page.readChecks(r, v.query.Get("target")) })
+}
+
+// readChecks takes the default branch if the target is empty. Nothing is required for one that is no ref.
+func (p *commitPage) readChecks(r *browse.Repository, target string) (err error) {
+	if p.Checks, err = r.Checks(p.ID); err != nil {
+		return err
+	}
+	branch, err := r.Ref(cmp.Or(target, r.DefaultBranch()))
+	if p.Target, p.Required = branch.Name, nil; errors.Is(err, browse.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	p.Required, err = r.RequiredChecks(branch.Name, p.ID)
+	return err
 }
 
 // diff lays out a page of changes. The next one is at the given page, with the given parameters.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -48,6 +49,15 @@ func (v *visit) compare() (err error) {
 	}
 	page.Diff.To.Repo = cmp.Or(wal.Repo(page.SourceRepo), v.location.Repo)
 	return v.show("compare", frame{Title: "Compare", Tab: "compare"}, page)
+}
+
+// CommitURL leads to one of the source's commits, with the checks that count for the target.
+func (p *comparePage) CommitURL(at location, id git.ID) string {
+	var targetRepo string
+	if p.SourceRepo != "" {
+		targetRepo = string(at.Repo)
+	}
+	return p.Diff.To.URL("commits/"+id.String(), "target", p.Target, "target_repo", targetRepo)
 }
 
 func (p *comparePage) fill(v *visit, r *browse.Repository, target, source browse.Commit) error {

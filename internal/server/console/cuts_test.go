@@ -113,7 +113,7 @@ func TestCompareSaysWhatItLeavesOut(t *testing.T) {
 	s.says(path, "the first 100 conflicts, so there may be more", "Commits 1 to 50 of 55")
 	first := s.page(path)
 	both := first + s.page(findAll(`href="([^"]+)">Older commits`, first)[0])
-	if got := findAll(`class="grow"><a href="[^"]*/(\w+)"`, both); !slices.Equal(got, strings.Fields(s.repo.Git("rev-list", "ours..theirs"))) {
+	if got := findAll(`class="grow"><a href="[^"]*/(\w+)\?target=\w+"`, both); !slices.Equal(got, strings.Fields(s.repo.Git("rev-list", "ours..theirs"))) {
 		t.Errorf("the two pages have the commits %q", got)
 	}
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
@@ -47,6 +48,17 @@ func (p location) Revision() string {
 		return shortID(id)
 	}
 	return shortRef(cmp.Or(p.Ref, p.DefaultBranch))
+}
+
+var plainWord = regexp.MustCompile(`^[\w./:-]+$`)
+
+// Refspec is for a shell, and pushes even a detached HEAD to the default branch. Whoever named that may be hostile.
+func (p location) Refspec() string {
+	refspec := "HEAD:" + p.DefaultBranch
+	if plainWord.MatchString(refspec) {
+		return refspec
+	}
+	return "'" + strings.ReplaceAll(refspec, "'", `'\''`) + "'"
 }
 
 // A crumb is one step of a path.

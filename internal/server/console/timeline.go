@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -23,6 +24,8 @@ const (
 
 type timelinePage struct {
 	Events []shownEvent
+	// Ref and Actor are what was typed into the filter.
+	Ref, Actor string
 	// Live is where to ask for later events, for the page that has the newest.
 	Live string
 	Next string
@@ -74,16 +77,21 @@ func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err e
 	err = v.read(func(r *browse.Repository) error {
 		// Nothing is shown of an earlier repository of the same name.
 		after := max(after, history.Oldest(r.Now.State))
-		found, err := r.Events(browse.EventQuery{Newest: true, After: after, Before: before, Limit: pageEvents, Shown: summaryItems})
+		ref, actor := strings.TrimSpace(v.query.Get("of")), strings.TrimSpace(v.query.Get("by"))
+		q := browse.EventQuery{Newest: true, After: after, Before: before, Actor: actor, Limit: pageEvents, Shown: summaryItems}
+		if ref != "" {
+			q.Ref = git.FullRefName(ref)
+		}
+		found, err := r.Events(q)
 		if err != nil {
 			return err
 		}
-		page = timelinePage{Expired: r.Now.Expired >= max(r.Now.Born, 1), born: r.Now.Born}
+		page = timelinePage{Ref: ref, Actor: actor, Expired: r.Now.Expired >= max(r.Now.Born, 1), born: r.Now.Born}
 		for _, e := range found.Events {
 			page.Events = append(page.Events, v.shownEvent(e, summaryItems, 0))
 		}
 		if found.Full() {
-			page.Next = v.location.URL("log", "before", fmt.Sprint(found.Through))
+			page.Next = v.location.URL("log", "before", fmt.Sprint(found.Through), "of", ref, "by", actor)
 		}
 		return nil
 	})
@@ -123,7 +131,7 @@ func (v *visit) timeline() error {
 		return err
 	}
 	if before == 0 {
-		page.Live = v.location.URL("log/live", "after", fmt.Sprint(v.location.Position))
+		page.Live = v.location.URL("log/live", "after", fmt.Sprint(v.location.Position), "of", page.Ref, "by", page.Actor)
 	}
 	return v.show("timeline", frame{Title: "Log", Tab: "log"}, page)
 }

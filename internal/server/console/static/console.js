@@ -85,7 +85,9 @@ function followTimeline(list) {
     list.insertAdjacentHTML("afterbegin", rows);
     if (!skipped && list.children.length <= maxRows) return;
     while (list.children.length > maxRows) list.lastElementChild.remove();
-    older.href = "?before=" + (list.lastElementChild?.dataset.position ?? position);
+    const query = new URLSearchParams(location.search);
+    query.set("before", list.lastElementChild?.dataset.position ?? position);
+    older.href = "?" + query;
     older.hidden = false;
   }
 
