@@ -367,6 +367,23 @@ func TestTheGuidesBalancers(t *testing.T) {
 			checkSame(t, c, seed(t, c, remote, files{"f": noise(2 << 20)}), remote)
 		})
 
+		t.Run(program+" names the client last", func(t *testing.T) {
+			echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				fmt.Fprint(w, strings.Join(r.Header.Values("X-Forwarded-For"), ", "))
+			}))
+			defer echo.Close()
+			behind := echo.Listener.Addr().String()
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+runBalancer(t, program, behind, behind), nil)
+			request.Header.Set("X-Forwarded-For", "forged")
+			response, err := c.Client().Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			named, _ := io.ReadAll(response.Body)
+			checkSays(t, string(named), "forged, 127.")
+		})
+
 		t.Run(program+" carries Git for the owner peer", func(t *testing.T) {
 			address := runBalancer(t, program, c.Servers[0].Address, c.Servers[0].Address)
 			remote := testcluster.WithToken("http://"+address+"/peer/"+program+".git", c.Token)
