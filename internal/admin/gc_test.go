@@ -191,7 +191,7 @@ func TestServersSweepByThemselves(t *testing.T) {
 }
 
 func TestDeadWebhookHoldsBackNoCollection(t *testing.T) {
-	bothWays(t, testcluster.Config{Flags: []string{"--retain", "1s"}}, func(t *testing.T, c *testcluster.Cluster, w way) {
+	bothWays(t, testcluster.Config{Flags: []string{"--retain", "1s", "--webhook-private"}}, func(t *testing.T, c *testcluster.Cluster, w way) {
 		s, work := c.Servers[0], c.Init(t)
 		work.Commit(map[string]string{"a": "1"})
 		secret := work.Commit(map[string]string{"key": "2"})

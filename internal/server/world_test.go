@@ -84,7 +84,7 @@ func newWorld(t *testing.T, options ...func(*Config)) *world {
 func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.clock.Load())) }
 
 func (w *world) start(b *buckettest.Memory, others peers) *testServer {
-	config := Config{Keys: w.keys, Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
+	config := Config{Keys: w.keys, Retain: time.Hour, WebhookPrivate: true, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 	for _, change := range w.options {
 		change(&config)
 	}
