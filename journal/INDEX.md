@@ -734,6 +734,7 @@
 1. [Collections in quick succession starved a fork](bugs/fixed/collections-starve-a-slow-fork.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
 1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
+1. [The console hid things that a reviewer needs](bugs/fixed/console-hides-what-a-reviewer-needs.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
@@ -838,6 +839,7 @@
 1. [One LFS object that the target refused stopped the mirror of every ref](bugs/fixed/one-refused-lfs-object-stops-a-mirror.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
+1. [Seven things misled an operator](bugs/fixed/operator-is-misled.md)
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/fixed/overload-slows-the-failover.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
