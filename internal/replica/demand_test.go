@@ -57,3 +57,27 @@ func TestOnlyABusyServerOfManyReadsAllOfAFold(t *testing.T) {
 		}
 	})
 }
+
+func TestServerOfACrowdHasANewPacksIndexBeforeItIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		writer := start(t, store)
+		reader := startAmong(t, store, 0, crowded{writer.peers})
+		var last blob
+		for i := range 64 {
+			last = writer.push(newBlob(byte(i), 16<<10))
+			snapshot := reader.confirm()
+			snapshot.NoteDemand()
+			snapshot.Release()
+			time.Sleep(time.Second / 4)
+		}
+		writer.gc()
+		repacked := reader.confirm()
+		defer repacked.Release()
+		synctest.Wait()
+		reads := reader.count(packReads)
+		if _, ok, err := repacked.Objects(t.Context()).Files()[0].Find(last.id()); !ok || reads.Load() > 0 {
+			t.Errorf("found: %v, %v, after %d reads; want none", ok, err, reads.Load())
+		}
+	})
+}

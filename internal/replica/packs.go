@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/packer"
@@ -19,6 +20,8 @@ const (
 	foldsKept      = 8
 	minFoldedBytes = 32 << 20
 	foldedShare    = 3
+	// maxIndexAheadBytes is the index of about a minute of the reference load. Requests use less of an older pack's.
+	maxIndexAheadBytes = 4 << 20
 )
 
 // A localPack is one of the state's packs. Listing it reads nothing.
@@ -86,6 +89,29 @@ func (f *Files) newPack(listed *wal.Pack, inline logged) *localPack {
 	p.file = pack.OnDemand(listed.Link.Size, tail, p.stored)
 	p.file.Settled = listed.LargeBlobs
 	return p
+}
+
+// readIndexAhead is for a pack that a fold or a merge has just made. In a busy repository nearly every request looks something
+// up there. So even a server of a crowd, which reads no such pack whole, needs all of its index, and has the time until then to read that.
+func (f *Files) readIndexAhead(p *localPack) {
+	isNew := p.stored != nil && p.stored.Repacked && !p.stored.LargeBlobs && p.file.Size() <= youngPackBytes
+	if !isNew || !f.busy.Load() || !f.demand.isLasting() || !f.isOneOfMany() {
+		return
+	}
+	p.retain()
+	begun := f.tasks.Go(func() {
+		defer p.release()
+		_ = guard.Run(func() error { // Whoever needs the pack will meet any error.
+			err := p.file.Open(f.tasks.Context())
+			if err == nil && p.stored.head != nil && p.file.IndexBytes() <= maxIndexAheadBytes {
+				p.stored.head.Prefetch(p.file.Size()-p.file.IndexBytes(), p.file.Size())
+			}
+			return err
+		})
+	})
+	if !begun {
+		p.release()
+	}
 }
 
 // A packList is exactly the packs of one state, so only the log says that an object exists.
@@ -165,6 +191,7 @@ func (l packList) relist(files *Files, state *wal.State, inline logged) packList
 		}
 		if p == nil {
 			p = files.newPack(listed, inline)
+			files.readIndexAhead(p)
 		}
 		all = append(all, next.add(listed, p).file)
 		if !listed.Condemned {
