@@ -114,7 +114,7 @@ func (p *Push) applyWait(s *State, e *Entry) (Verdict, error) {
 		return verdict(Stale)
 	}
 	u := p.Updates[0]
-	if code, err := p.Wait.check(s, e, u.New); err != nil || code != Accepted {
+	if code, err := p.Wait.check(s, e, u.New); err != nil || (code != Accepted && !p.Wait.Believed) {
 		return Verdict{Code: code}, err
 	}
 	s.appendPack(p.Pack)

@@ -344,3 +344,27 @@ func TestChangesGoOnWaitingWhenTheQueueIsTurnedOffAndOn(t *testing.T) {
 		t.Errorf("the outcomes are: %s", got)
 	}
 }
+
+// A rescue may have lost all the rows and settings that the entries rest on.
+func TestAQueuesEntriesCanBeBelieved(t *testing.T) {
+	p := newPlatform(t)
+	p.submit(false, -1)
+	p.read()
+	p.finishRun(0)
+	build := p.nextStep()
+	p.lands(build, Accepted)
+	p.read()
+	p.finishRun(0)
+	kept := waitOf(KeptRef(main, valueB, "ann"), valueB).BeginWait
+	kept.Marker = ""
+
+	lost := newStory(t)
+	lost.log(pushOf(set(main, none, valueA)), Accepted)
+	for _, push := range []*Push{{Updates: []Update{set(kept.Wait.Source, none, valueB)}, Wait: kept}, build.Push, p.nextStep().Push} {
+		push.Believe()
+		lost.log(Entry{Push: push}, Accepted)
+	}
+	if got := refsOf(lost.State); got[main] != build.Push.Queue.Added.Commit() || got[kept.Wait.Source] != valueB {
+		t.Errorf("the refs are %v", got)
+	}
+}

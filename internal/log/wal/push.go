@@ -40,6 +40,18 @@ type Push struct {
 	DeletesSpent bool       `cbor:"1102,keyasint,omitempty"`
 }
 
+// Believe has the push judged on its server's word, where the verdict would rest on checks or waiting landings.
+func (p *Push) Believe() {
+	switch {
+	case p.Stack != nil:
+		p.Stack.Believed = true
+	case p.Queue != nil:
+		p.Queue.Believed = true
+	case p.Wait != nil:
+		p.Wait.Believed = true
+	}
+}
+
 // An Update changes one ref. A zero Old expects it to be absent, and a zero New
 // deletes it. Whatever needs objects was worked out by the receiver.
 type Update struct {

@@ -299,6 +299,9 @@ type BeginWait struct {
 	Wait Wait `cbor:"1,keyasint"`
 	// Marker is empty if the repository had one. It is tied to a generation, as in a [Subscribe].
 	Marker string `cbor:"2,keyasint,omitempty"`
+
+	// Believed is as in a [Stack], for one that is part of a push. Later candidates need its objects.
+	Believed bool `cbor:"-"`
 }
 
 func (b *BeginWait) valid(e *Entry) bool {

@@ -246,11 +246,8 @@ func (r *Remains) apply(e *wal.Entry) error {
 	if len(r.files.unreadable) > 0 {
 		e.After = wal.Fingerprint{}
 	}
-	if r.stored != nil && e.Push != nil && e.Push.Stack != nil {
-		e.Push.Stack.Believed = true
-	}
-	if r.stored != nil && e.Push != nil && e.Push.Queue != nil {
-		e.Push.Queue.Believed = true
+	if r.stored != nil && e.Push != nil {
+		e.Push.Believe()
 	}
 	var (
 		logged  []wal.Update

@@ -204,3 +204,45 @@ func TestAQueueAndItsRefsNeedFormat9(t *testing.T) {
 	}
 	a.ok(reverts, revertOf(bad.ID, ""))
 }
+
+func TestAQueueBesideARestoreAMirrorAndAPurge(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	secret, plain := a.commit("secret", "secret", "hunter2"), a.commit("plain", "plain", "x")
+	a.commit("main", "ahead", "x")
+	a.ok("PATCH "+web+"/settings", withQueue)
+	backup := a.ok("GET "+web+"/bundle", "")
+	a.tell(secret.ID, "success")
+	a.tell(plain.ID, "success")
+	leak := a.enqueue("secret", "")
+	a.awaitCandidate(leak)
+	innocent := a.enqueue("plain", "")
+	candidate := a.awaitCandidate(innocent)
+
+	// The backup lacks the candidates' refs.
+	a.ok("PUT "+web+"/bundle?since=any", backup)
+	equal(t, "the candidate after a restore", a.awaitCandidate(innocent).IsZero(), false)
+	mirror := func() {
+		if out, err := c.Kedge("mirror", "acme/copy", c.Servers[0].Remote("acme/web"), "--server", c.Servers[0].URL, "--token", c.Token, "--work-dir", t.TempDir()); err != nil {
+			t.Fatal(out, err)
+		}
+	}
+	mirror()
+
+	blob := secret.ID.Hash().Sum(git.TypeBlob, []byte("hunter2"))
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": "secret", "old": "%s", "delete": true}]}`, secret.ID))
+	equal(t, "the leak", a.outcome(leak).State, "dropped")
+	a.awaitCandidate(innocent) // That step has deleted the old refs.
+	if lines := a.ok("POST "+web+"/purge", fmt.Sprintf(`{"objects": ["%s"]}`, blob)); !strings.Contains(lines, `"report"`) {
+		t.Fatal(lines)
+	}
+	a.try("POST "+web+"/checks", fmt.Sprintf(`{"commit": "%s", "name": "ci", "state": "success"}`, candidate))
+	a.testUntilIdle()
+	equal(t, "the files", c.Clone(t, c.Servers[0].Remote("acme/web")).Git("ls-files"), "README\nahead\nplain")
+	mirror()
+	if dropped := a.ok("GET repos/acme/copy/dropped", ""); strings.Contains(dropped, "refs/queue/") || !strings.Contains(dropped, "secret") {
+		t.Errorf("the mirror keeps %s; want the branch's value, and no candidate's", dropped)
+	}
+	equal(t, "the mirror's candidates", len(get[Refs](a, "repos/acme/copy/refs?prefix=refs/queue/").Refs), 0)
+}
