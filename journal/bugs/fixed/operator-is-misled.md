@@ -16,3 +16,4 @@
 - **Also:** These follow S3's documents, and were tried only on mocks. A default retention of Object Lock stops a server, with the reason. A bucket's address as AWS prints it is refused, with the right form.
   `IncompleteBody`, `KMS.ThrottlingException` and `TemporaryRedirect` are waited out.
 - **Left:** Nothing looks for an object after its upload in parts is completed, and `ServiceUnavailable` does not slow the reads.
+  Four inputs that Git's server takes were tried again, and each still gets a refusal: a pack of version 3, bytes after a pack, a commit whose empty tree is not sent, and a space after an id. No client is known to send them.
