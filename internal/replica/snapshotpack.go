@@ -138,8 +138,7 @@ func (d *derivedFiles) noteBad(files *Files, key string, err error) {
 	}
 }
 
-// WithShortcut is [pack.Set.WithShortcut] for one request, with the snapshot pack. A server that builds no copy asks that first:
-// the present versions lie there side by side, and its clones need them anyway.
+// WithShortcut is [pack.Set.WithShortcut] for one request, with the snapshot pack.
 func (s *Snapshot) WithShortcut(ctx context.Context, objects *pack.Set) *pack.Set {
 	open := sync.OnceValue(func() *SnapshotPack {
 		if layers := s.DerivedOf(wal.KindSnapshot); len(layers) == 0 || layers[0].Link.Size <= smallFileBytes {
@@ -147,11 +146,7 @@ func (s *Snapshot) WithShortcut(ctx context.Context, objects *pack.Set) *pack.Se
 		}
 		return s.SnapshotPack(ctx)
 	})
-	with := objects.WithShortcut
-	if s.replica.set.config.Peers.Isolated() || s.replica.isOneOfMany() {
-		with = objects.WithShortcutFirst
-	}
-	return with(func(id git.ID) []byte {
+	return objects.WithShortcut(func(id git.ID) []byte {
 		if p := open(); p.Err() == nil {
 			return p.Entry(id)
 		}

@@ -119,12 +119,10 @@ func (r *reader) touch(id git.ID) error {
 		if _, cached := r.cache.get(o.ID); cached {
 			break
 		}
-		if r.prefersShortcut(o) && r.shortcut.entries(o.ID) != nil {
+		if r.prefersShortcut(o) && r.touchShortcut(o.ID) {
 			break
 		}
-		if r.noteWait(o) != nil {
-			return r.touch(id)
-		}
+		r.noteWait(o)
 		var e Entry
 		if e, err = o.entry(r.context()); err != nil || !e.IsDelta() {
 			break

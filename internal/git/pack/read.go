@@ -32,9 +32,6 @@ func (s *Set) Body(o Object) (body []byte, err error) {
 		}
 	}
 	body, ok, err := r.read(r.preferredForm(o))
-	if errors.Is(err, errTakeShortcut) {
-		body, ok, err = r.read(r.preferredForm(o))
-	}
 	if !ok && err == nil {
 		err = missing(r.lacks)
 	}
@@ -114,9 +111,7 @@ func (r *reader) rebuild(o Object) (body []byte, ok bool, err error) {
 	if err := r.charge(o); err != nil {
 		return nil, false, err
 	}
-	if err := r.noteWait(o); err != nil {
-		return nil, false, err
-	}
+	r.noteWait(o)
 	e, err := o.entry(r.context())
 	if err != nil {
 		return nil, false, err

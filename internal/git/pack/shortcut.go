@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git"
@@ -9,10 +8,7 @@ import (
 
 // A file's present version is usually the end of a chain of deltas that leads back through the whole history. On a cold
 // server each link is a block of an index and one of a pack, and they can only be read in turn. The snapshot pack has the
-// present versions side by side, so a request that keeps waiting for blocks asks that first.
-
-// waitsBeforeShortcut is about the number of reads that a first lookup in the shortcut costs.
-const waitsBeforeShortcut = 4
+// present versions side by side, in few enough blocks for a server to keep. So a request that would have to wait asks that first.
 
 // Entries returns another stored entry of an object, or nil. It is whole, or a delta on an object of the same Entries that it names by id.
 type Entries func(git.ID) []byte
@@ -21,26 +17,17 @@ type Entries func(git.ID) []byte
 type shortcut struct {
 	entries Entries
 	waits   atomic.Int64
-	// first is that of [Set.WithShortcutFirst].
-	first bool
 }
 
 // Resident is a [Source] that can tell whether reading an offset would wait.
 type Resident interface{ Has(offset int64) bool }
 
-// WithShortcut returns a Set for one request, which takes bodies from entries once its chains of deltas prove slow. That hides
+// WithShortcut returns a Set for one request, which takes from entries the bodies that it would otherwise wait for. That hides
 // damage to the chains, so it is not for whoever checks them. Entries may be nil, and must be safe for concurrent use.
 func (s *Set) WithShortcut(entries Entries) *Set {
 	next := *s
 	next.shortcut = &shortcut{entries: entries}
 	return &next
-}
-
-// WithShortcutFirst is WithShortcut for a Set that takes from entries whatever it would otherwise wait for.
-func (s *Set) WithShortcutFirst(entries Entries) *Set {
-	next := s.WithShortcut(entries)
-	next.shortcut.first = true
-	return next
 }
 
 // Waits returns how many of the entries from which a Set with a shortcut has made bodies were not here.
@@ -53,32 +40,32 @@ func (s *Set) Waits() int64 {
 
 // newReader is for a reader that may take the shortcut.
 func (s *Set) newReader() reader {
-	isDue := s.shortcut != nil && (s.shortcut.first || s.Waits() >= waitsBeforeShortcut)
-	return reader{Set: s, cutsShort: isDue && s.shortcut.entries != nil}
+	return reader{Set: s, cutsShort: s.shortcut != nil && s.shortcut.entries != nil}
 }
 
 // prefersShortcut reports whether the reader asks the shortcut before it reads the entry of o.
 func (r *reader) prefersShortcut(o Object) bool {
-	return r.cutsShort && (o.Depth > 0 || (r.shortcut.first && !o.IsHere()))
+	return r.cutsShort && (o.Depth > 0 || !o.IsHere())
 }
 
-// errTakeShortcut sends a reader back to the start of its chain, since the shortcut has only the present versions.
-var errTakeShortcut = errors.New("take the shortcut")
-
-// noteWait comes before the entry of o is read. It fails once, when the reader is to take the shortcut from then on.
-func (r *reader) noteWait(o Object) error {
-	if r.shortcut == nil {
-		return nil
-	}
-	if !o.IsHere() {
+// noteWait comes before the entry of o is read.
+func (r *reader) noteWait(o Object) {
+	if r.shortcut != nil && !o.IsHere() {
 		r.shortcut.waits.Add(1)
 	}
-	if r.cutsShort || r.shortcut.entries == nil || r.Waits() < waitsBeforeShortcut {
-		return nil
+}
+
+// touchShortcut reads the entries that the shortcut has for an object, and reports whether it has any.
+func (r *reader) touchShortcut(id git.ID) (found bool) {
+	for range MaxDepth + 1 {
+		h, _, err := ParseHeader(id.Hash(), r.shortcut.entries(id))
+		found = found || err == nil
+		if _, cached := r.cache.get(h.BaseID); err != nil || !h.IsDelta() || cached {
+			break
+		}
+		id = h.BaseID
 	}
-	r.cutsShort = true
-	r.tried = nil
-	return errTakeShortcut
+	return found
 }
 
 // cutShort returns the body of an object that the Set is known to have.
@@ -118,4 +105,27 @@ func (s *Set) BodyFrom(entries Entries, id git.ID) (body []byte, ok bool, err er
 	}
 	s.cache.Put(id, body)
 	return s.tally(body), true, nil
+}
+
+// ReadNamed is Read for an object that another of the Set's names. If it would have to wait, it asks the shortcut before any index.
+func (s *Set) ReadNamed(id git.ID) ([]byte, error) {
+	if r := s.newReader(); r.cutsShort {
+		if body, ok := s.ReadIfHere(id); ok {
+			return body, nil
+		}
+		if body, ok, err := r.cutShort(id); ok || err != nil {
+			return body, err
+		}
+	}
+	_, body, err := s.Read(id)
+	return body, err
+}
+
+// ReadIfHere is [Set.BodyIfHere] by id.
+func (s *Set) ReadIfHere(id git.ID) ([]byte, bool) {
+	o, found, _ := s.impatient().Find(id)
+	if !found {
+		return nil, false
+	}
+	return s.BodyIfHere(o)
 }

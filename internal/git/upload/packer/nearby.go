@@ -45,7 +45,14 @@ func (s *selection) followPaths(j *job, root git.ID) (end func()) {
 			s.nearby.like[root] = s.snapshot[len(s.snapshot)-1].first
 		}
 		// A young object is made from an earlier version, which is nearby.
-		j.Objects = j.Objects.WithShortcut(func(id git.ID) []byte { return s.entry(s.find(id)) })
+		var turn Mutex // The layers' readers are for one goroutine, and a gathering has many.
+		j.Objects = j.Objects.WithShortcut(func(id git.ID) []byte {
+			if turn.Acquire(j.ctx) != nil {
+				return nil
+			}
+			defer turn.Release()
+			return s.entry(s.find(id))
+		})
 	}
 	return func() { j.guide = nil }
 }
@@ -60,7 +67,7 @@ func (s *selection) readTree(objects *pack.Set, id git.ID) (body []byte, err err
 			return body, nil
 		}
 	}
-	if _, body, err = objects.Read(id); old != nil {
+	if body, err = objects.ReadNamed(id); old != nil {
 		s.nearby.pair(id.Hash(), body, old)
 	}
 	return body, err
