@@ -88,7 +88,7 @@ func (h *host) askCold(arguments ...string) (read coldRead) {
 		}
 	}
 	synctest.Test(h.t.(*testing.T), func(t *testing.T) {
-		objects, began := pack.NewSet(pack.NewCache(8<<20), files...).For(t.Context(), nil).WithShortcut(nil), time.Now()
+		objects, began := pack.NewSet(pack.NewCache(8<<20), files...).For(t.Context(), nil).WithShortcut(s.pack.Entry), time.Now()
 		out, err := h.try(t.Context(), &snapshot{refs: s.refs, objects: objects, pack: s.pack}, 2, body)
 		if err != nil {
 			t.Fatal(err)
@@ -159,6 +159,16 @@ func TestAColdServerWaitsForScatteredObjectsSideBySide(t *testing.T) {
 	h.checkObjects(strings.Join(blobs, " "), read.sent)
 	if read.views > 8 {
 		t.Errorf("%d files of the snapshot pack took %d reads of indexes", len(blobs), read.views)
+	}
+
+	// A new commit is compared with its parent, whose folders are in the large packs.
+	blocks := func(parent, path string) int {
+		h.origin.Pipe(fmt.Appendf(nil, "commit refs/heads/main\ncommitter A <a@b> 2 +0000\ndata 0\nfrom %s\nM 100644 inline %s\ndata 0\n", parent, path), "fast-import", "--quiet", "--force")
+		h.publish()
+		return h.askCold("want "+h.origin.Git("rev-parse", "main"), "have "+parent).blocks
+	}
+	if inRoot, inFolder := blocks(tip, "new"), blocks(tip, "d004/new"); inFolder > inRoot {
+		t.Errorf("a change in a folder took %d blocks, and one beside it %d", inFolder, inRoot)
 	}
 }
 
