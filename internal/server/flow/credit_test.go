@@ -344,3 +344,22 @@ func TestRefusedPostKeepsItsConnection(t *testing.T) {
 		}
 	})
 }
+
+// The owner must give way to a newcomer, and its push has waited longest.
+func TestIdleConnectionIsCutOffBeforeAPushThatAwaitsItsVerdict(t *testing.T) {
+	onRig(t, func(r *rig) {
+		r.pools[sockets].capacity = 4
+		push, err := r.push("a", ContinuesPush)
+		r.expectResult("the push", err, nil)
+		r.pass(time.Second)
+		var kept []*Ticket
+		for range 3 {
+			idle := r.request("a").conn.renew(r.ctx, []string{"a"}, true)
+			defer end(idle)
+			kept = append(kept, idle)
+		}
+		if late := r.request("b"); countCut(push, late) > 0 || countCut(kept...) != 1 {
+			t.Errorf("the push was cut off: %t; the newcomer: %t; idle connections: %d; want one of those", wasCut(push), wasCut(late), countCut(kept...))
+		}
+	})
+}

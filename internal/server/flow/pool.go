@@ -114,7 +114,11 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 			}
 		}
 		if heaviest != nil {
-			return heaviest.heaviestLeaf(kind).mostWasteful(kind, func(*Ticket) bool { return true })
+			leaf := heaviest.heaviestLeaf(kind)
+			if victim := leaf.mostWasteful(kind, func(other *Ticket) bool { return !other.mayAwaitVerdict() }); victim != nil {
+				return victim
+			}
+			return leaf.mostWasteful(kind, func(*Ticket) bool { return true })
 		}
 	}
 	patience, tenant := c.pools[kind].patience, t.account.at(1)
@@ -124,7 +128,7 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 			return false
 		}
 		if other.isPush && other.waiting.onClient == 0 && (kind == sockets || other.waiting.onMemory == 0) {
-			return false // Its outcome might be unknown. The window bounds such pushes.
+			return false // Its outcome might be unknown. Credit bounds such pushes.
 		}
 		// Everyone's connection begins as a newcomer, so one always gets a socket.
 		newcomer := kind == sockets && tenant.name == newcomers
@@ -140,6 +144,11 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		silent := kind == disk && other.hasSilentBody() && !t.isCollectingBody()
 		return other != t && (longIdle || onCredit || silent)
 	})
+}
+
+// mayAwaitVerdict reports whether cutting it off could leave the outcome of a push unknown.
+func (t *Ticket) mayAwaitVerdict() bool {
+	return t.isPush && t.waiting.onClient == 0 && t.waiting.onMemory == 0
 }
 
 // heaviestLeaf follows whoever holds most, so that a token does not pay for another of its owner's.
