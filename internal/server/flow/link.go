@@ -23,14 +23,20 @@ const (
 	windowSteps = 16
 	// Fewer than minSenders connections cannot tell the server's link from their own lines.
 	minSenders = 4
+	// A delay that outlasts a cut to under half for trialWindows has some other cause, such as a busy host or late
+	// acknowledgements. The limit then helps nobody, so there is none for restTime.
+	trialWindows = 32
+	restTime     = 20 * time.Second
 )
 
 // A link paces the long answers. It is guarded by Controller.mu.
 type link struct {
-	// rate is in bytes a second, or zero while there is no limit. It stays above floor, a
-	// third of where it began: a delay that outlasts such a cut has some other cause.
-	rate, floor float64
+	// rate is in bytes a second, or zero while there is no limit. It began at first, and stays above a third of that.
+	rate, first float64
 	delayed     bool
+	// inVain counts the windows that have been delayed since the rate fell to half of first. There is no limit before restUntil.
+	inVain    int
+	restUntil time.Duration
 	// free is when the bytes so far will have left.
 	free time.Duration
 
@@ -83,7 +89,17 @@ func (l *link) note(at time.Duration, from sender, bytes int64, delay time.Durat
 	known := slices.DeleteFunc(slices.Sorted(maps.Values(l.delays)), func(d time.Duration) bool { return d < 0 })
 	wasDelayed := l.delayed
 	l.delayed = len(known) >= minSenders && known[len(known)/4] > maxQueueDelay
+	if l.rate == 0 || l.rate > l.first/2 {
+		l.inVain = 0
+	} else if l.delayed {
+		l.inVain++
+	}
+	if l.inVain == trialWindows {
+		l.restUntil = at + restTime
+	}
 	switch {
+	case at < l.restUntil:
+		l.rate = 0
 	case len(l.delays) < minSenders || l.rate > 2*sent || at-l.began > time.Second:
 		l.rate = 0
 	case l.delayed && l.isDisputed():
@@ -93,11 +109,11 @@ func (l *link) note(at time.Duration, from sender, bytes int64, delay time.Durat
 	case l.delayed:
 		if l.rate == 0 {
 			l.rate = sent
-			l.floor = sent / 3
+			l.first = sent
 		}
 		// It gives up as much as would empty the queue in four windows.
 		cut := min(0.25, 0.02+float64(known[len(known)/4]-maxQueueDelay)/float64(4*linkWindow))
-		l.rate = max(l.floor, min(sent, l.rate)*(1-cut))
+		l.rate = max(l.first/3, min(sent, l.rate)*(1-cut))
 	default:
 		l.rate *= 1.04
 	}

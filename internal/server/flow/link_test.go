@@ -12,6 +12,8 @@ type path struct {
 	link
 	at             time.Duration
 	queued, passed float64
+	// total is what has passed in all runs.
+	total float64
 }
 
 var senders [40]Conn
@@ -31,6 +33,7 @@ func (p *path) run(period time.Duration, offered, capacity float64, slowLines in
 		left := min(p.queued+bytes, capacity*step.Seconds())
 		p.queued += bytes - left
 		p.passed += left
+		p.total += left
 		p.at += step
 		delay := time.Duration(p.queued / capacity * float64(time.Second))
 		worst = max(worst, delay)
@@ -63,9 +66,27 @@ func TestSlowLinesOfSomeClientsDoNotSlowTheOthers(t *testing.T) {
 	if p.rate != 0 {
 		t.Errorf("the link is held to %g", p.rate)
 	}
-	p.run(5*time.Second, 100e6, 125e6, 8)
+	p.run(time.Second, 100e6, 125e6, 8)
 	if p.rate < 33e6 || p.rate > 34e6 {
 		t.Errorf("when every client claims a delay, the link is held to %g, want a third of what it carried", p.rate)
+	}
+}
+
+func TestDelayThatNoLimitMendsCostsLittle(t *testing.T) {
+	for _, percent := range []time.Duration{100, 70} {
+		p := new(path)
+		for range 300 {
+			const period = 200 * time.Millisecond
+			p.run(period*percent/100, 100e6, 125e6, 8)
+			p.run(period-period*percent/100, 100e6, 125e6, 0)
+		}
+		if share := p.total / p.at.Seconds() / 100e6; share < 0.9 {
+			t.Errorf("with all delayed for %d%% of the time, %.2f of what was offered got through", percent, share)
+		}
+		p.run(restTime+3*time.Second, 1250e6, 125e6, 0)
+		if worst := p.run(time.Second, 1250e6, 125e6, 0); worst > 5*maxQueueDelay {
+			t.Errorf("when the link was then full, packets waited up to %v", worst)
+		}
 	}
 }
 
