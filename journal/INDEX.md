@@ -812,6 +812,7 @@
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Pushes by libgit2 and go-git failed behind nginx with a prefix and no header](bugs/fixed/libgit2-fails-behind-plain-nginx.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
+1. [Clones were held to a tenth of an idle server's link](bugs/fixed/link-held-at-its-floor.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
 1. [A long export from the backup ended the copying](bugs/fixed/long-export-ends-the-backup.md)
 1. [Three losses raised no alarm](bugs/fixed/loss-raises-no-alarm.md)
