@@ -73,15 +73,15 @@ func TestSlowLinesOfSomeClientsDoNotSlowTheOthers(t *testing.T) {
 }
 
 func TestDelayThatNoLimitMendsCostsLittle(t *testing.T) {
-	for _, percent := range []time.Duration{100, 70} {
+	const period = 200 * time.Millisecond
+	for _, delayed := range []time.Duration{period, period * 7 / 10} {
 		p := new(path)
 		for range 300 {
-			const period = 200 * time.Millisecond
-			p.run(period*percent/100, 100e6, 125e6, 8)
-			p.run(period-period*percent/100, 100e6, 125e6, 0)
+			p.run(delayed, 100e6, 125e6, 8)
+			p.run(period-delayed, 100e6, 125e6, 0)
 		}
 		if share := p.total / p.at.Seconds() / 100e6; share < 0.9 {
-			t.Errorf("with all delayed for %d%% of the time, %.2f of what was offered got through", percent, share)
+			t.Errorf("with all delayed for %v of each %v, %.2f of what was offered got through", delayed, period, share)
 		}
 		p.run(restTime+3*time.Second, 1250e6, 125e6, 0)
 		if worst := p.run(time.Second, 1250e6, 125e6, 0); worst > 5*maxQueueDelay {
