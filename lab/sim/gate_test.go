@@ -29,7 +29,7 @@ func (w *world) hasGates() bool { return w.seed >= firstGateSeed && w.seed < 2*f
 
 func TestSchedulesWithWaitingLandings(t *testing.T) {
 	long.Test(t)
-	const leastSeeds = 8
+	const leastSeeds = 24 // Few of a schedule's stories have a known outcome, so eight can lack a kind.
 	tally := runSchedules(t, firstGateSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	for _, event := range []string{"wait that passes", "wait beside a force-push", "wait after a late success"} {
 		if !t.Failed() && tally[event] == 0 {
