@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -32,6 +35,25 @@ func TestOnlyABusyServerOfManyBuildsACopy(t *testing.T) {
 		reader.ask(300, gap)
 		if read := reader.blockBytesRead(); (isBusy && read < warmedBytes) || (!isBusy && read > 0) {
 			t.Errorf("with a request in each %v, %d bytes were read", gap, read)
+		}
+	})
+}
+
+func TestOneServerOfManyCopiesHashTables(t *testing.T) {
+	inCrowd(t, func(t *testing.T, writer, reader *server, isBusy bool, gap time.Duration) {
+		const objects = 50_000
+		var out bytes.Buffer
+		w, some := must(pack.NewWriter(&out, objects, nil)), blob{}
+		for i := range objects {
+			some.body = fmt.Append(nil, i)
+			must(0, w.Add(some.object(), some.body))
+		}
+		must(0, w.Close())
+		writer.pushPack(some, out.Bytes())
+		reader.ask(300, gap)
+		start, end := must(pack.Open(out.Bytes())).Buckets()
+		if read := int64(reader.blockBytesRead()); read < end-start || (!isBusy && read > end-start+2*bucket.BlockBytes) {
+			t.Errorf("with a request in each %v, %d bytes were read for a table of %d", gap, read, end-start)
 		}
 	})
 }

@@ -50,7 +50,7 @@ func (s *Snapshot) NoteDemand() {
 }
 
 // warmIfDue spends the steps that have been earned. Those that find nothing to read are lost, and so are those of a
-// server that reaches no peer, or is one of many. Hundreds of such servers would each read their copies, beside the log.
+// server that reaches no peer. Hundreds of such servers would each read their copies from the bucket, beside the log.
 func (w *warmer) warmIfDue() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -59,7 +59,7 @@ func (w *warmer) warmIfDue() {
 	}
 	steps := w.steps
 	w.steps = 0
-	if w.set.config.Peers.Isolated() || w.isOneOfMany() {
+	if w.set.config.Peers.Isolated() {
 		return
 	}
 	w.warming = w.tasks.Go(func() {
@@ -84,10 +84,15 @@ func (w *warmer) warm(steps int) {
 	}
 	defer v.release()
 	w.log.startOpening(v.packs.stored)
-	for _, t := range v.tables {
-		t.complete(w.tasks.Context(), w.set.config.Cache)
+	var spans []span
+	if w.isOneOfMany() {
+		spans = hashTables(v)
+	} else {
+		for _, t := range v.tables {
+			t.complete(w.tasks.Context(), w.set.config.Cache)
+		}
+		spans = w.wanted(v)
 	}
-	spans := w.wanted(v)
 	var missingBytes int64
 	for _, s := range spans {
 		missingBytes += min(s.head.MissingBytes(), s.end-s.start)
@@ -115,6 +120,20 @@ func (w *warmer) warm(steps int) {
 type span struct {
 	*storedPack
 	start, end int64
+}
+
+// hashTables returns all that one replica of many copies. A filter lets one miss in 250 through, and a push has dozens of new
+// objects to look for in dozens of packs. It would wait for each of those blocks in turn.
+func hashTables(v *readState) (spans []span) {
+	for _, p := range slices.Backward(v.packs.stored) {
+		if p.file.IsOpen() && p.stored.head != nil {
+			start, end := p.file.Buckets()
+			if start < min(end, p.stored.Link.Size-int64(len(p.stored.knownTail()))) {
+				spans = append(spans, span{p.stored, start, end})
+			}
+		}
+	}
+	return spans
 }
 
 // wanted returns what a copy should have. If there are segments, the packs between the newest of those and the young ones

@@ -224,8 +224,10 @@ func (b blob) pack() []byte {
 }
 
 // push makes a ref for the blob.
-func (s *server) push(b blob) blob {
-	e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: b.ref(), New: b.id()}}}, Inline: b.pack()}
+func (s *server) push(b blob) blob { return s.pushPack(b, b.pack()) }
+
+func (s *server) pushPack(b blob, data []byte) blob {
+	e := wal.Entry{Push: &wal.Push{Updates: []wal.Update{{Name: b.ref(), New: b.id()}}}, Inline: data}
 	if len(e.Inline) > wal.MaxInlinePackBytes {
 		key := s.Repo().NewKey(must(s.ConfirmHead(s.t.Context())).Index.Generation, wal.KindPack)
 		e.Push.Pack = &wal.Pack{Link: bucket.NewLink(key, e.Inline)}

@@ -131,3 +131,14 @@ func (r *reader) touch(id git.ID) error {
 	}
 	return err
 }
+
+// CanReadAtOnce reports whether an object can be found without a wait, and also read, unless it has over maxBytes.
+func (s *Set) CanReadAtOnce(id git.ID, maxBytes int64) bool {
+	r := s.impatient()
+	r.counted = nil
+	o, found, _ := r.Find(id)
+	if found && o.Size <= maxBytes {
+		_, found, _ = r.read(r.preferredForm(o))
+	}
+	return found
+}

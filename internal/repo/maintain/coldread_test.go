@@ -218,7 +218,12 @@ func TestSearchForCopiesWaitsForFewBlocks(t *testing.T) {
 			ctx := w.Context()
 			objects := snap.WithShortcut(ctx, snap.Objects(ctx))
 			span := history.Span{Wants: []git.ID{tip.id()}, Haves: []git.ID{had.id()}}
-			must(0, packer.Write(ctx, io.Discard, packer.Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, nil), Span: span, Thin: true}))
+			reads := cold.requestsOf(readsAPack, func() {
+				must(0, packer.Write(ctx, io.Discard, packer.Spec{Objects: objects, Graph: history.NewGraph(ctx, objects, nil), Span: span, Thin: true}))
+			})
+			if reads > 16 {
+				t.Errorf("a file of 100 KB cost %d reads", reads)
+			}
 			if waits := objects.Waits(); waits == 0 || waits > 40 {
 				t.Errorf("the fetch waited for %d blocks, want a few dozen at most", waits)
 			}

@@ -17,8 +17,10 @@ const (
 	treeBytesPerCopiedByte = 2
 	// If it can save largeCopyBytes, it also reads the tree that crosses that bound, however large.
 	largeCopyBytes = 64 << 10
-	// maxSearchWaits bounds the blocks that it waits for. They come one at a time, and the client has had no byte yet.
-	maxSearchWaits = 32
+	// A tree that is not here costs up to several blocks, which come one at a time while the client has had no byte. A search
+	// waits for minColdTrees, and for one more in each bytesPerColdTree that it can save, up to maxColdTrees.
+	minColdTrees, maxColdTrees = 2, 32
+	bytesPerColdTree           = 2 << 20
 	// searching is the purpose of its memory, of which it takes up to searchedIDBytes for each id.
 	searching       = "copies"
 	searchedIDBytes = 96
@@ -122,12 +124,14 @@ func (s *copySearch) find() (copies *idList, err error) {
 		}
 		return nil
 	}
-	earlierWaits := s.Objects.Waits()
-	mayGoOn := func() bool {
-		waits := s.Objects.Waits() - earlierWaits
-		return s.unfoundBytes > 0 && allowedBytes > 0 && waits < maxSearchWaits
-	}
-	for i := 0; i < len(s.trees.ids) && mayGoOn() && err == nil; i++ {
+	coldTrees := min(minColdTrees+s.unfoundBytes/bytesPerColdTree, maxColdTrees)
+	for i := 0; i < len(s.trees.ids) && s.unfoundBytes > 0 && allowedBytes > 0 && err == nil; i++ {
+		if !s.Objects.CanReadAtOnce(s.trees.ids[i], allowedBytes) {
+			coldTrees--
+		}
+		if coldTrees < 0 {
+			break
+		}
 		var tree pack.Object
 		if tree, err = s.Objects.Get(s.trees.ids[i]); err == nil {
 			allowedBytes -= max(tree.Size, entryBytes)
