@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -21,6 +22,8 @@ const (
 	behindPacks = urgentEntries * 3 / 4
 	// behindObjects take about a round's gap to search.
 	behindObjects = 1 << 16
+	// maxFoldSearchTime leaves a fold time to copy before its server is taken to be far behind.
+	maxFoldSearchTime = coldRounds * roundGap / 2
 
 	// A merge's growth is how many times larger than its largest input it is. The more that is, the less
 	// often a byte is rewritten. One is due once its growth and the number of packs add up to mergePatience.
@@ -56,17 +59,35 @@ func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
 			if err != nil {
 				return err
 			}
-			if behind || jobs.CountObjects(files) >= behindObjects {
-				return copierOf(ctx, m.job, snap.State, r, files).merge()
+			if !behind && jobs.CountObjects(files) < behindObjects {
+				if tooSlow, err := m.searchFold(ctx, snap, r); !tooSlow {
+					return err
+				}
+				m.config.Log.Info("a fold takes too long to search for deltas, and only copies", "repo", m.Repo)
+				r = &repack{inputs: r.inputs}
 			}
-			w, err := newRewriter(ctx, m.job, snap, r)
-			if err != nil {
-				return err
-			}
-			w.forFold(snap.Objects(ctx).Cache())
-			return w.merge()
+			return copierOf(ctx, m.job, snap.State, r, files).merge()
 		})
 	})
+}
+
+// searchFold makes a fold that searches for deltas, unless that is too slow. Their bases lie all over the repository, and the
+// primary of a large fleet has had too few requests to hold them. It would be replaced for that, by one that holds fewer still.
+func (m merger) searchFold(ctx context.Context, snap *replica.Snapshot, r *repack) (tooSlow bool, _ error) {
+	searching, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	drafted := func() bool { return true }
+	if peers, _ := m.config.Replicas.Peers(); len(peers.Rank(string(m.Repo))) > smallFleet {
+		drafted = time.AfterFunc(maxFoldSearchTime, giveUp).Stop
+		defer drafted()
+	}
+	w, err := newRewriter(searching, m.job, snap, r)
+	if err == nil {
+		w.forFold(snap.Objects(ctx).Cache())
+		w.drafted = drafted
+		err = w.merge()
+	}
+	return err != nil && searching.Err() != nil && ctx.Err() == nil, err
 }
 
 // freeRuns yields the bounds of the longest runs of packs that suit, and are not taken.

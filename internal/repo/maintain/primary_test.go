@@ -164,6 +164,37 @@ func TestLargeFleetHasAnotherPrimaryThanItsCommitter(t *testing.T) {
 	})
 }
 
+func TestPrimaryThatIsSlowToReadOldPacksStillFolds(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		loader := w.start()
+		var tip git.ID
+		for i := range 24 {
+			tip = loader.push("main", tip, adding(blob(1000+i, 100<<10)))
+		}
+		must(loader.GC(w.Context(), testRepo, Options{}, func(string) {}))
+		old := loader.state().Packs
+		servers := w.startCluster(smallFleet + 1)
+		committer, primary := servers[0], servers[1]
+		var waited atomic.Bool
+		primary.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			if slices.ContainsFunc(old, func(p *wal.Pack) bool { return p.Link.Key == call.Key }) {
+				waited.Store(true)
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return apply()
+		})
+		tip = committer.pushRounds(tip, 0, 2*coldRounds)
+		if deputy, _ := committer.Primary(testRepo); !waited.Load() || deputy.Name != "1" || primary.wrote(jobs.TaskFold) == 0 {
+			w.Errorf("waited: %v; the primary is %q, and the first has folded %v bytes", waited.Load(), deputy.Name, primary.wrote(jobs.TaskFold))
+		}
+		primary.client.Intercept(nil)
+		time.Sleep(time.Minute)
+		w.check(tip)
+	})
+}
+
 func TestReplacedPrimaryStops(t *testing.T) {
 	t.Parallel()
 	for name, quietFirst := range map[string]time.Duration{"during its rounds": 0, "after they have ended": 3 * roundGap} {

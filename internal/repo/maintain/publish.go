@@ -102,6 +102,10 @@ func (w *rewriter) logRepack() error {
 	if err := w.addGraphs(); err != nil {
 		return err
 	}
+	if w.drafted != nil && !w.drafted() {
+		<-w.ctx.Done()
+		return w.ctx.Err()
+	}
 	w.outputs = make([]*wal.Pack, len(w.drafts))
 	for i, d := range w.drafts {
 		at := cmp.Or(d.newest, newest(w.base, w.inputs))

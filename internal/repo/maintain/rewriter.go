@@ -55,6 +55,8 @@ type rewriter struct {
 	replaced, later []*pack.File
 	searched        map[*pack.File]bool
 	isFold, hasTurn bool
+	// drafted, unless nil, is called before the drafts are uploaded. It reports false if that is too late.
+	drafted func() bool
 	// hurried says that it makes no graph unless an input has one.
 	hurried bool
 	// largeBlobPackBytes is the size from which large blobs get a pack of their own.
