@@ -117,8 +117,8 @@ type Conn struct {
 	greeted, hadToken atomic.Bool
 	// inRequest holds from the first byte of a request to the last of its answer, and listening while a read waits for a request.
 	inRequest, listening atomic.Bool
-	// asked says that it has made a request, and hijacked that package http has given it up. Only handlers use them.
-	asked, hijacked bool
+	// asked says that it has made a request, listed that the last one began a push, and hijacked that package http has given it up. Only handlers use them.
+	asked, listed, hijacked bool
 	// authorization is that header of its last request, if that had a valid token. Only the goroutine that serves it uses this.
 	authorization string
 	// unpaid is the processors' time that its handshake or its token took, until a request has an account for that.

@@ -22,6 +22,7 @@ const (
 	standingPerPlace = 8
 	// A push that has had its listing has listedFactor times the credit. It is refused only if refusing listings does not help.
 	listedFactor = 32
+	// The processors' backlog swings by more than that. So their credit gets the factor twice if the listing was on the same connection.
 	// The averages are over so many requests, and so many ticks.
 	timedRequests = 128
 	timedTicks    = 16
@@ -143,7 +144,7 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 	if t.account == nil {
 		return nil
 	}
-	if t.c.refusesLocked(t.account, stage, ofLog, true) {
+	if t.c.refusesLocked(t, stage, ofLog, true) {
 		return cost.ErrBusy
 	}
 	t.isPush = true
@@ -152,14 +153,17 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 }
 
 // refusesLocked reports whether a push cannot begin, with what it earns and what earlier ones have left. If it can, it pays only if it begins now.
-func (c *Controller) refusesLocked(a *account, stage Stage, ofLog credit.Credit, begins bool) bool {
+func (c *Controller) refusesLocked(t *Ticket, stage Stage, ofLog credit.Credit, begins bool) bool {
 	l := &c.ledger
 	own := c.creditLocked()
 	earned := min(own, ofLog)
+	if stage == ContinuesPush && t.followsListing {
+		earned = min(own*listedFactor, ofLog)
+	}
 	if stage == ContinuesPush {
 		earned *= listedFactor
 	}
-	if earned >= credit.Full || a.isBelowShare(c.standingCredit()) {
+	if earned >= credit.Full || t.account.isBelowShare(c.standingCredit()) {
 		return false
 	}
 	if l.balance+earned >= credit.Full {

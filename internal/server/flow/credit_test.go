@@ -363,3 +363,23 @@ func TestIdleConnectionIsCutOffBeforeAPushThatAwaitsItsVerdict(t *testing.T) {
 		}
 	})
 }
+
+// Its listing has waited for a processor, so a refusal would come late, and waste that work.
+func TestPostOutlastsASwingOfTheBacklogIfItsConnectionHasListed(t *testing.T) {
+	onRig(t, func(r *rig) {
+		var listing *Ticket
+		for range 2 * standingPerPlace {
+			listing, _ = r.push("a", StartsPush)
+		}
+		r.mu.Lock()
+		r.ledger.lateness = 9 * usualBacklog / wakings
+		r.ledger.noteRefusal()
+		r.mu.Unlock()
+		r.expectPush("a post on a new connection", "a", ContinuesPush, cost.ErrBusy)
+		for _, want := range []error{nil, cost.ErrBusy} {
+			post := listing.conn.renew(r.ctx, []string{"a"}, false)
+			defer end(post)
+			r.expectResult("a post on that of a listing", post.begin(ContinuesPush, 0), want)
+		}
+	})
+}

@@ -68,7 +68,7 @@ func (t *Ticket) refusesEarly(text []byte) bool {
 		ofLog = c.config.Credit(path)
 	}
 	c.mu.Lock()
-	refused := t.account != nil && c.refusesLocked(t.account, StartsPush, ofLog, false)
+	refused := t.account != nil && c.refusesLocked(t, StartsPush, ofLog, false)
 	c.mu.Unlock()
 	if refused && c.config.OnOverload != nil {
 		c.config.OnOverload()

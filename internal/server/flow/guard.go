@@ -205,12 +205,14 @@ func (t *Ticket) begin(stage Stage, headerBytes int64) error {
 	defer t.timeline.Begin(phase.Admission).End()
 	repeated := t.conn.asked
 	t.conn.asked = true
+	t.followsListing, t.conn.listed = t.conn.listed, false
 	if err := t.admitHeaders(headerBytes); err != nil {
 		return err
 	}
 	if err := t.admitPush(stage, t.credit); err != nil {
 		return err
 	}
+	t.conn.listed = stage == StartsPush
 	t.c.mu.Lock()
 	err := t.awaitHoldLocked(smallMemory, connBytes)
 	heldBack := stage <= StartsPush && t.c.isHeldBackLocked(t.account)

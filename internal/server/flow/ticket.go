@@ -32,6 +32,8 @@ type Ticket struct {
 	arrived time.Duration
 	// credit is that of the repository, if the request is of a push.
 	credit credit.Credit
+	// followsListing says that the connection's last request began a push.
+	followsListing bool
 	// large, unless zero, is the pool that it uses in place of largeMemory.
 	large    poolKind
 	ctx      context.Context
