@@ -16,8 +16,8 @@ so about one refusal in a hundred was of a post whose listing had been served. *
 
 | in 15 intervals of 2 s | refusals' p99 within 50 ms | its median; worst | accepted, of the rate before the overload |
 |---|--:|--:|--:|
-| before | 7 | 55; 343 ms | 86, 85, 91% |
-| **after** | **13** | **11; 252 ms** | 82, 83, 86% |
+| before | 7 | 55; 343 ms | 86, 85, 92% |
+| **after** | **13** | **7; 252 ms** | 82, 83, 86% |
 | and steps of 100 ms | 12 | 5; 80 ms | 70, 78, 71% |
 | and `GOGC=1500` | 14 | 5; 58 ms | 58, 75, 83% |
 
@@ -53,7 +53,7 @@ A small push took 850 to 1,000 µs of servers on a busy machine. These are share
 
 Allocation is 11% and system calls 7%, spread over all of those. No function but the system call has over 4%, so **we cut nothing.** With TLS, the handshakes of the fetches add 4%.
 
-- **A refusal** takes about 40 µs with TLS, of which 6 are Kedge's own. The rest is a read that finds nothing, a read and a write. 90% at three times the peak needs it under a twentieth of a push, and it is about that.
+- **A refusal** takes about 40 µs with TLS, by the profile, of which 6 are Kedge's own. The rest is a read that finds nothing, a read and a write. 90% at three times the peak needs it under a twentieth of a push, and it is about that.
   So a cheaper push would lower that share. **90% is missed,** and only a client that waits after a 503 can mend it.
 - **Following** took about 28 µs of a push in that profile: 18 to apply, 5 to decode and 4 to list its pack. [Only a committer that judges](bytes-leave-the-log.md#measured) would remove them. **25 µs is missed.**
 
