@@ -46,7 +46,7 @@ type setting struct {
 	sample, quotas                 int
 	from, histories                string
 	seed                           uint64
-	unusualReads                   bool
+	unusualReads, hasFronts        bool
 	cacheMiB                       int64
 	light, stores                  int
 }
@@ -82,6 +82,7 @@ func init() {
 	flag.StringVar(&asked.from, "from", "", "the URL of a bucket into which kedge-lab has loaded acme/app, with a real shape and these sizes")
 	flag.StringVar(&asked.histories, "histories", "", "with -from, where the history is kept: histories in kedge-lab's --dir")
 	flag.Uint64Var(&asked.seed, "seed", 1, "with -from, the history's")
+	flag.BoolVar(&asked.hasFronts, "fronts", false, "with -stores, what a machine's servers read crosses once, as in lab/full-size")
 	flag.BoolVar(&asked.unusualReads, "unusual-reads", false, "with -from, add those of kedge-lab's --field")
 	flag.Int64Var(&asked.cacheMiB, "cache-mib", 0, "each server's --cache-limit")
 	flag.IntVar(&asked.stores, "stores", 0, "the bucket's keys are dealt to so many links; without it, they have no limit")
@@ -102,6 +103,7 @@ type fleet struct {
 	bucket *buckettest.Memory
 	network
 	links   [][2]link
+	fronts  []front
 	nodes   []*node
 	cluster *target.Cluster
 }
@@ -134,6 +136,8 @@ func (f *fleet) start(i int) {
 	h := newHost(&f.network, addressOf(i), &links[0], &links[1])
 	if f.isRest(i) {
 		h.in, h.out, h.isRest = nil, nil, true
+	} else if f.hasFronts {
+		h.front = &f.fronts[i%f.machines]
 	}
 	if f.peerless {
 		h.side.Store(int32(i + 1))
@@ -301,6 +305,7 @@ func startFleet(t *testing.T, s setting, files map[string][]byte) *fleet {
 		delete(files, key)
 	}
 	f.bill = newBill(s)
+	f.fronts = make([]front, s.machines)
 	f.storeLinks = make([]link, s.stores)
 	clients := newHost(&f.network, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 2}), 1), nil, nil)
 	f.cluster = &target.Cluster{

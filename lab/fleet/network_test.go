@@ -80,6 +80,8 @@ type host struct {
 	side atomic.Int32
 	// isRest says that it stands for the servers outside a sample.
 	isRest bool
+	// front may be nil.
+	front *front
 
 	closed            context.Context
 	closePort         context.CancelFunc

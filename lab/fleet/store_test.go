@@ -80,11 +80,14 @@ func (s store) carry(ctx context.Context, from, to *link, bytes int) {
 }
 
 func (s store) linkOf(key string) *link {
-	if links := s.host.storeLinks; len(links) > 0 {
+	if links := s.host.storeLinks; len(links) > 0 && !s.host.isRest {
 		return &links[xxhash.Sum64String(key)%uint64(len(links))]
 	}
 	return nil
 }
+
+// whole stands for the offset of a read that has no range.
+const whole = -1
 
 // A reader makes one attempt at a read.
 type reader struct {
@@ -92,7 +95,7 @@ type reader struct {
 	store store
 }
 
-func (r reader) read(ctx context.Context, key string, read func() (bytes int, _ error)) error {
+func (r reader) read(ctx context.Context, key string, offset int64, read func() (bytes int, _ error)) error {
 	s := r.store
 	if !s.host.isRest && !s.bill.admit(key) {
 		clock.Sleep(ctx, 2*(oneWay+s.host.distance)+time.Duration(control.Tiers["standard"].Read))
@@ -105,12 +108,16 @@ func (r reader) read(ctx context.Context, key string, read func() (bytes int, _ 
 	if !s.host.isRest {
 		s.bill.read(key, bytes)
 	}
-	s.carry(ctx, s.linkOf(key), s.host.in, bytes)
+	if s.host.front != nil && offset != whole {
+		s.carryThroughFront(ctx, key, offset, bytes)
+	} else {
+		s.carry(ctx, s.linkOf(key), s.host.in, bytes)
+	}
 	return ctx.Err()
 }
 
 func (r reader) Get(ctx context.Context, _ *retry.Attempt, key string, known bucket.Version, firstBytes int) (data []byte, info bucket.Info, tag bucket.Tag, err error) {
-	err = r.read(ctx, key, func() (int, error) {
+	err = r.read(ctx, key, whole, func() (int, error) {
 		data, info, err = r.store.Memory.Get(ctx, key, known, bucket.FirstBytes(firstBytes), bucket.TagInto(&tag))
 		return len(data), err
 	})
@@ -118,7 +125,7 @@ func (r reader) Get(ctx context.Context, _ *retry.Attempt, key string, known buc
 }
 
 func (r reader) ReadAt(ctx context.Context, _ *retry.Attempt, key string, dst []byte, offset int64) (tag bucket.Tag, err error) {
-	err = r.read(ctx, key, func() (int, error) {
+	err = r.read(ctx, key, offset, func() (int, error) {
 		return len(dst), r.store.Memory.ReadAt(ctx, key, dst, offset, bucket.TagInto(&tag))
 	})
 	return tag, err
