@@ -49,7 +49,8 @@ type File struct {
 	// It is negative while they are on their way.
 	marks []atomic.Int32
 	// These belong to [File.bring].
-	wasMissed, isDamaged atomic.Bool
+	isDamaged        atomic.Bool
+	lastMiss, misses atomic.Int64
 }
 
 // Open returns a File, which the caller must Release. It does no I/O. Shared tells what
