@@ -49,8 +49,7 @@ type File struct {
 	// It is negative while they are on their way.
 	marks []atomic.Int32
 	// These belong to [File.bring].
-	isDamaged        atomic.Bool
-	lastMiss, misses atomic.Int64
+	wasMissed, isDamaged atomic.Bool
 }
 
 // Open returns a File, which the caller must Release. It does no I/O. Shared tells what

@@ -3,7 +3,6 @@ package blocks
 import (
 	"context"
 	"errors"
-	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
@@ -27,22 +26,12 @@ func (f *File) bring(ctx context.Context, first, stop int, l lane, wasHere bool)
 	if !isLone || wasHere || ctx.Err() != nil || f.isDamaged.Load() {
 		return try(false)
 	}
-	flight, err := try(f.noteMiss())
+	flight, err := try(f.wasMissed.Swap(true))
 	if errors.Is(err, bucket.ErrMismatch) { // That may be in a block which this reader does not need.
 		f.isDamaged.Store(true)
 		return try(false)
 	}
 	return flight, err
-}
-
-const exact = 2
-
-func (f *File) noteMiss() bool {
-	now := time.Now().UnixNano()
-	if now-f.lastMiss.Swap(now) > int64(2*time.Second) && wal.KindOf(f.link.Key) != wal.KindSnapshot {
-		f.misses.Store(0)
-	}
-	return int(f.misses.Add(1)) > exact
 }
 
 // missingAround widens a range to its stripe, but not back past a block that is here.
