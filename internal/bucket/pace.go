@@ -143,6 +143,3 @@ type pacedMonitor struct{ *Monitor }
 func (m pacedMonitor) ReadAt(ctx context.Context, key string, dst []byte, offset int64, opts ...Option) error {
 	return m.Pace(ctx, key, Bulk, func(t *Turn) error { return t.ReadAt(ctx, dst, offset, opts...) })
 }
-
-// IsRefusing reports whether the store has lately refused a good part of the reads of a key's prefix.
-func (m *Monitor) IsRefusing(key string) bool { return m.throttles.shareOf(key) > 0.05 }

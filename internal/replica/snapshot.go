@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -116,29 +115,8 @@ func (s *Snapshot) Copyable(ctx context.Context) *pack.Set {
 	return s.Objects(ctx)
 }
 
-func (s *Snapshot) nextToOpen() (packs []*localPack) {
-	large := 0
-	for _, p := range slices.Backward(s.current.packs.stored) {
-		if p.opening.Load() || p.file.IsOpen() {
-			continue
-		}
-		if p.stored.LargeBlobs {
-			if large++; large > 1 || s.replica.set.storage.IsRefusing(p.stored.Link.Key) {
-				continue
-			}
-		}
-		packs = append(packs, p)
-	}
-	return packs
-}
-
 func (s *Snapshot) objects(ctx context.Context, set *pack.Set, again func(later *Snapshot) (*pack.Set, error)) *pack.Set {
-	if s.replica.set.config.Peers.Isolated() {
-		set = set.Sparing()
-		s.replica.log.startOpening(s.nextToOpen())
-	} else {
-		s.replica.log.startOpening(s.current.packs.young(pack.YoungBytes))
-	}
+	s.replica.log.startOpening(s.current.packs.young(pack.YoungBytes))
 	return set.For(ctx, func() (*pack.Set, error) {
 		later, err := s.successor(ctx)
 		if err != nil {

@@ -69,11 +69,7 @@ func (w *worker) identify(e *entry) error {
 		return refuse("the object at byte %d of the pack is part of a SHA-1 collision attack", e.start)
 	}
 	e.id, e.worker = id, w.number
-	find := w.Live.First
-	if e.typ != git.TypeBlob || e.size < pack.MinLargeBlobBytes/2 {
-		find = w.Live.FirstIfSmall
-	}
-	o, live, err := find(e.id)
+	o, live, err := w.Live.First(e.id)
 	if err != nil {
 		return err
 	}

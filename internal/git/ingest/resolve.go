@@ -176,7 +176,7 @@ func (w *worker) fromStored(n int, mayCopy bool) error {
 		return nil
 	}
 	id, condemned := w.refBases.At(n), false
-	o, ok, err := w.Live.Early(id)
+	o, ok, err := w.Live.First(id)
 	if mayCopy {
 		o, ok, condemned, err = w.findStored(id)
 	}

@@ -25,8 +25,6 @@ type finder struct {
 	trunk []*File
 	// anyFirst is that of [Set.Loosely].
 	anyFirst bool
-	// spares is that of [Set.Sparing]. SkipsSpared is set for one lookup.
-	spares, skipsSpared bool
 }
 
 // A member is a file and its place in the Set's list.
@@ -84,16 +82,9 @@ func (x *finder) oldestBefore(ctx context.Context, id *git.ID, place int) (o Obj
 		filters = filters[:sort.Search(len(filters), func(i int) bool { return x.shelf.members[i].place >= place })]
 	}
 	x.shelf.each(filters, id, func(m member) bool {
-		if x.skipsSpared && m.isSpared() {
-			return true
-		}
 		if !opened && !m.IsOpen() {
 			opened = true
-			wanted := x.shelf.members
-			if x.skipsSpared {
-				wanted = withoutSpared(wanted)
-			}
-			_ = openAll(ctx, wanted) // Whoever needs a pack will meet its error.
+			_ = openAll(ctx, x.shelf.members) // Whoever needs a pack will meet its error.
 		}
 		if ok, err = m.find(ctx, id, &o); ok || err != nil {
 			place = m.place
@@ -125,8 +116,8 @@ func (x *finder) find(ctx context.Context, id *git.ID, suits criterion, o *Objec
 	}
 	// A pack that cannot be read keeps only its own objects from being found.
 	var failure error
-	var openings [][]member
-	for attempt := 0; ; attempt++ {
+	unopened := x.shelf.members
+	for young := true; ; young = false {
 		filters, allOpen := x.shelf.filters()
 		x.shelf.each(filters, id, func(m member) bool {
 			if m.IsOpen() {
@@ -139,13 +130,15 @@ func (x *finder) find(ctx context.Context, id *git.ID, suits criterion, o *Objec
 		if found {
 			return true, nil
 		}
-		if attempt == 0 && !allOpen {
-			openings = x.openings()
-		}
-		if allOpen || attempt == len(openings) {
+		if allOpen || len(unopened) == 0 {
 			return false, failure
 		}
-		failure = cmp.Or(failure, openAll(ctx, openings[attempt]))
+		first := 0
+		if young {
+			first = x.shelf.young()
+		}
+		failure = cmp.Or(failure, openAll(ctx, unopened[first:]))
+		unopened = unopened[:first]
 	}
 }
 

@@ -111,7 +111,7 @@ func gather[T any](s *Set, items []T, width int, read func(*reader, T) error) er
 
 // touch reads the small entries of an object's chain of deltas, as far as a body that is cached or in the shortcut.
 func (r *reader) touch(id git.ID) error {
-	o, ok, err := r.Early(id)
+	o, ok, err := r.First(id)
 	if ok {
 		o = r.preferredForm(o)
 	}

@@ -275,7 +275,7 @@ func (r *reader) base(o Object, e Entry) (Object, bool, error) {
 				return base, true, nil
 			}
 		}
-		return r.Early(e.BaseID)
+		return r.First(e.BaseID)
 	}
 	var base Object
 	err := o.File.load(r.context(), int(e.BaseRow), &base)

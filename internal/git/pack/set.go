@@ -272,16 +272,9 @@ func (s *Set) Loosely() *Set {
 }
 
 // First is Find for the form in the first pack that holds id.
-func (s *Set) First(id git.ID) (Object, bool, error) { return s.first(id, false) }
-
-func (s *Set) first(id git.ID, isSmall bool) (o Object, ok bool, err error) {
+func (s *Set) First(id git.ID) (o Object, ok bool, err error) {
 	for part := s; part != nil && !ok && err == nil; part = part.fallback {
-		if isSmall {
-			o, ok, err = part.finder.oldestOfSmall(part.context(), &id)
-		} else {
-			o, ok, err = part.finder.oldest(part.context(), &id)
-		}
-		if part.movesOn(err) {
+		if o, ok, err = part.finder.oldest(part.context(), &id); part.movesOn(err) {
 			var later *Set
 			if later, err = part.Later(); err == nil {
 				o, ok, err = later.First(id)
