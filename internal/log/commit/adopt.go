@@ -25,7 +25,16 @@ func (a *announcer) keepsSwapping(c *contest) bool {
 
 // recordGap returns the least time between a crowd's records.
 func (a *announcer) recordGap() time.Duration {
-	return max(a.writes.time, time.Duration(a.announcers)*time.Second/crowdReadsPerSecond)
+	return max(a.writes.time, time.Duration(a.readers)*time.Second/crowdReadsPerSecond)
+}
+
+// likelyReaders estimates a crowd's size. While few of its markers share a writer, most of it has yet to announce. Those read every record too.
+func likelyReaders(markers, writers int) int {
+	repeats := markers - writers
+	if writers < minCrowd {
+		return writers
+	}
+	return max(writers, min(writers*writers/(2*repeats+1), maxUnseenCrowd))
 }
 
 // disown leaves the markers that have not been read to the next winner.
@@ -159,7 +168,7 @@ func (l *listMarkers) apply(m *machine) {
 	for key := range a.adopted {
 		writers[writerOfMarker(key)] = true
 	}
-	a.announcers = len(writers)
+	a.announcers, a.readers = len(writers), likelyReaders(len(a.adopted), len(writers))
 }
 
 func (a *announcer) adopt(key string) {

@@ -35,6 +35,8 @@ const (
 	// reads every record from the bucket, and they may do so crowdReadsPerSecond times in all.
 	minCrowd            = 8
 	crowdReadsPerSecond = 1200
+	// A crowd is not taken to be larger than maxUnseenCrowd, until more have announced.
+	maxUnseenCrowd = 300
 	// A listing is given up after listTimeout, and a marker that has waited for that long is put in the reminder.
 	listTimeout = 2 * time.Second
 )
@@ -79,6 +81,8 @@ type announcer struct {
 	// adopted holds the markers that were found within adoptedTime, and announcers counts their writers.
 	adopted    map[string]time.Time
 	announcers int
+	// readers is the [likelyReaders] of those.
+	readers int
 	// unread holds those of them that wait for one of the reads to end.
 	unread []string
 	reads  int

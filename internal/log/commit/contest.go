@@ -46,9 +46,9 @@ type contest struct {
 	writes *estimate
 	// wins, losses and unanswered each count swaps in a row.
 	wins, losses, unanswered int
-	// setbacks counts the losses since the log last gained by a win. Rivals could otherwise each win
-	// one swap that links nothing, in turn, and neither would yield.
-	setbacks          int
+	// setbacks counts the losses since the log last gained by a win, or since a streak of busyWins with no loss. Rivals
+	// could otherwise each win a few swaps that link nothing, in turn, and neither would yield.
+	setbacks, streak  int
 	lastWin, lastLoss time.Time
 	// failed is the nonce of an index whose swap ended in an error that was no timeout, until the read that follows it.
 	failed wal.Nonce
@@ -103,7 +103,8 @@ func (c *contest) won(empty bool) {
 		c.wins = 0
 	}
 	c.wins++
-	if !empty || c.losses == 0 {
+	c.streak++
+	if !empty || c.streak >= busyWins {
 		c.setbacks = 0
 	}
 	c.losses, c.unanswered = 0, 0
@@ -115,6 +116,7 @@ func (c *contest) won(empty bool) {
 func (c *contest) lost(adopting, forCrowd bool) reaction {
 	c.losses++
 	c.setbacks++
+	c.streak = 0
 	c.lastLoss = c.now
 	needed := adopting || c.since(c.lastForward) < busyGap
 	// Several servers may be needed at once, and a slow store leaves them no time to fight it out.

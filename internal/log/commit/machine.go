@@ -195,7 +195,7 @@ func (m *machine) answerHead() Head {
 // fail answers every request that is not part of a write or swap in flight.
 func (m *machine) fail(err error) {
 	m.waiting.failAll(err)
-	m.announcer.announcers = 0 // Or the swaps for a crowd would try the store again at once.
+	m.announcer.announcers, m.announcer.readers = 0, 0 // Or the swaps for a crowd would try the store again at once.
 }
 
 // An alarm says that the time for which a step asked has come.
