@@ -9,9 +9,12 @@
 - **Fix:** Blocks now [wait in a paced line, which the log's reads pass](../fixed/blocks-starve-the-log.md). That has the figures, on 40 and 100 processes. It was not run again at full size.
   Such a server now also [builds no copy, and reads 4 MiB at a time](../../decisions/lone-servers.md). In a simulation with S3's limits, 300 then failed nothing, and the push p99 was 599 ms.
   An index that carries the last records was built, and lost.
-- **On separate machines,** 2027-01-10, [300 that started with empty disks failed 60% of pushes](../../measurements/full-size-of-format-9.md#faults) and every depth-1 clone. The store throttled 680,000 requests in 90 s. Packs still share the log's prefix.
+- **On separate machines,** 2027-01-10, [300 that started with empty disks failed 60% of pushes](../../measurements/full-size-of-format-9.md#faults) and every depth-1 clone. The store throttled 680,000 requests in 90 s.
+  Such a server now [reads whole stripes, and the snapshot pack first](../../decisions/lone-servers-on-real-history.md). In one more run of 60 s there, after a fetch through each server, **nothing failed,** and 71,000 requests were throttled.
+  The push p50 was 527 ms and the p99 **8.9 s,** against a target of 1 s. Each second's p99 fell from 14 s to between 0.7 and 2.3 s after 15 s.
+- **Left, at a start:** A server's first request opens every pack. If 300 meet the whole load before they have answered anything, 309 packs take 93,000 reads. In a simulation of that, pushes took up to 29 s and two requests timed out.
 - **Left:** Each such server also reads every record itself, and nothing helps once those reads alone exceed the store's limit.
-  The committer spaces its records to keep those reads at 1,200 a second, but counts only the servers that take pushes, and does not know a lower limit.
+  The committer spaces its records to keep those reads at 1,200 a second, but estimates the servers from those that take pushes, and does not know a lower limit.
   With 100 processes, 60 reads a second and one push a second, a draft of the fix took up to 49 s for a push in one run, and failed one push and two clones in another.
 - **Cost:** Each server with no peers still reads its own blocks, so clones take as long as the store's limit demands.
 - **Test:** `TestBlocksOfAFleetWithoutPeersLeaveAPushItsReads` in `blocks`. It replaces an expected failure that wanted eight such servers to get a block in fewer than eight reads, which none can.
