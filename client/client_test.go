@@ -265,7 +265,7 @@ func TestPathLeadsToNoOtherRepository(t *testing.T) {
 }
 
 func TestForksAreMadeWithOptionsAndListed(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Config{})
+	c := testcluster.Start(t, testcluster.Config{Flags: []string{"--webhook-private"}})
 	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
 	if err := k.Create(t.Context(), "acme/web"); err != nil {
 		t.Fatal(err)
