@@ -105,6 +105,8 @@ type Set struct {
 
 	// pinning is the bytes of the indexes that are on their way to being pinned.
 	pinning atomic.Int64
+	// priming is [Set.IsPriming].
+	priming atomic.Bool
 }
 
 // New returns an empty set of replicas, which answers its peers' calls.
@@ -169,6 +171,7 @@ func New(config Config) *Set {
 	})
 	config.Peers.HandleStream(feedCall, s.serveFeed)
 	config.Peers.Handle(previewCall, s.servePreview)
+	config.Peers.Handle(busyCall, s.serveBusy)
 	s.suspectLeftovers()
 	s.work.Go(s.tick)
 	s.work.Go(s.losses.Run)

@@ -157,6 +157,8 @@ func (s *server) unready(ctx context.Context) string {
 		return fence.ErrStopped.Error()
 	case s.flow.Exhausted():
 		return "out of memory"
+	case s.replicas.IsPriming():
+		return "opening the busiest repositories"
 	}
 	switch err := s.bucket.Ready(ctx); {
 	case s.pinned.Astray():

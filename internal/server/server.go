@@ -284,6 +284,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		Gate: s.gate, Bucket: s.bucket, LFS: s.lfs, Log: s.Log, Revocations: s.revoked,
 		Surveyor: survey.New(survey.Config{Peers: s.cluster, Metrics: s.metrics, Statuses: s.replicas.Statuses, Unready: s.unready}),
 	})
+	s.replicas.Prime()
 	s.startSweeps(ctx, isNewBucket)
 	return s.stop, nil
 }
