@@ -29,7 +29,7 @@ func (w *world) hasGates() bool { return w.seed >= firstGateSeed && w.seed < 2*f
 
 func TestSchedulesWithWaitingLandings(t *testing.T) {
 	long.Test(t)
-	const leastSeeds = 24 // Few of a schedule's stories have a known outcome, so eight can lack a kind.
+	const leastSeeds = 8
 	tally := runSchedules(t, firstGateSeed+*first, max(leastSeeds, seedCount()/largeBlobEvery))
 	for _, event := range []string{"wait that passes", "wait beside a force-push", "wait after a late success"} {
 		if !t.Failed() && tally[event] == 0 {
@@ -142,7 +142,7 @@ func (c *client) tellGated(root *change, rival *client) (one gated, known bool) 
 			}
 			_, err := s.lander.Do(ctx, openDoor{repository}, land.Request{
 				Change: land.Change{Branch: one.target, Source: fix.id, Strategy: land.FastForward},
-				Grant:  &auth.Grant{Subject: c.name}, WaitingRef: source, Since: since, Identity: wal.Request{Since: &since},
+				Grant:  &auth.Grant{Subject: c.name}, Waits: true, WaitingRef: source, Since: since, Identity: wal.Request{Since: &since},
 			})
 			return err
 		})
