@@ -65,6 +65,7 @@
 
 1. [What 30 GB showed](measurements/cold-rebuild.md) (replaced)
 1. [The monorepo at three sizes, and on two real histories](measurements/monorepo-at-three-sizes.md)
+1. [The monorepo's memory at three sizes, and the targets that stay missed](measurements/monorepo-memory-and-misses.md)
 1. [Segments and collection at 30 GB](measurements/segments-at-30-gb.md)
 1. [Large reads and upkeep on a small cache](measurements/small-cache.md)
 1. [What upkeep costs](measurements/upkeep-costs.md)

@@ -123,6 +123,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Stored packs: an index that rides along, and the depth rule](decisions/pack-format.md)
 1. [What a push is shown](decisions/push-listing.md)
 1. [Reading a repository that has had a day of pushes](decisions/reading-a-day.md)
+1. [CI's reads wait side by side, and take the snapshot pack first](decisions/reads-of-ci.md)
 1. [Ref tables: our own small format, not pebble's sstable](decisions/ref-tables.md)
 1. [Making each route keep to flow control](decisions/route-costs.md)
 1. [The default branch is stored in sealed segments](decisions/segments.md)

@@ -97,4 +97,4 @@ The bottlenecks of the misses:
   the state, the refs, the tails in two steps, and then a bucket, a row and an entry for each object in a chain. That trace was of the earlier snapshot pack. None was taken at a larger size, so the rest of the 83 MB is not explained.
 - **The first `gc`** does the upkeep that the import has outrun. Each push of 10,000 old refs has no graph, and to add one is to read the pack and its bases and to write it again: 4.5 GB were written at 30 GB.
   Only a graph that is made with the push would end that. It would make large pushes slower and need more disk for them, and was not built.
-- **A full clone:** it is not the hash. We now suspect the reads that may be on their way, and have not tested that. With this memory they are 13 of 2 MiB, and each takes at least 33 ms. That allows 820 MB/s, if none were ever late.
+- **A full clone** ([this was wrong](../decisions/reads-of-ci.md#a-full-clone)): it is not the hash. We now suspect the reads that may be on their way, and have not tested that. With this memory they are 13 of 2 MiB, and each takes at least 33 ms. That allows 820 MB/s, if none were ever late.

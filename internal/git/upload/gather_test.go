@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/git/cone"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/packer"
@@ -169,6 +171,44 @@ func TestAColdServerWaitsForScatteredObjectsSideBySide(t *testing.T) {
 	}
 	if inRoot, inFolder := blocks(tip, "new"), blocks(tip, "d004/new"); inFolder > inRoot {
 		t.Errorf("a change in a folder took %d blocks, and one beside it %d", inFolder, inRoot)
+	}
+}
+
+// A farLayer takes a round trip for each read, and notes if two overlap.
+type farLayer struct {
+	blockFile
+	readers    atomic.Int32
+	overlapped atomic.Bool
+}
+
+func (l *farLayer) ReadAt(dst []byte, offset int64) bool {
+	if l.readers.Add(1) > 1 {
+		l.overlapped.Store(true)
+	}
+	defer l.readers.Add(-1)
+	time.Sleep(roundTrip)
+	return copy(dst, l.data[offset:]) == len(dst)
+}
+
+// The young files are deltas, whose bases are gathered through the plan's own reader of the snapshot pack.
+func TestASparseCheckoutReadsItsSnapshotPackInTurn(t *testing.T) {
+	t.Parallel()
+	origin, text := gittest.New(t), noise(64*8000)
+	h := newHost(t, origin)
+	for version := range 2 {
+		files := map[string]string{}
+		for i := range 64 {
+			files[fmt.Sprint("d/f", i)] = fmt.Sprint(text[i*8000:][:8000], version)
+		}
+		origin.Commit(files)
+		h.publish()
+	}
+	layer := &farLayer{blockFile: blockFile{data: h.derive("main~1")}}
+	h.current.pack = packer.Snapshot{Layers: []packer.LayerFile{{Blocks: layer}}}
+	read := h.askCold("want "+origin.Git("rev-parse", "main"), "deepen 1", "filter "+cone.Filter([]string{"d"}))
+	h.checkObjects("-1 main", read.sent)
+	if layer.overlapped.Load() {
+		t.Error("two goroutines used one reader")
 	}
 }
 
