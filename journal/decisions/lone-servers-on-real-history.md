@@ -44,10 +44,10 @@ A cold push followed its bases' chains of deltas through old packs, with a block
 | the same again, after other changes | 703 | 6,116 | 0 |
 | and 8 MiB of the snapshot pack; three runs | 432 to 557 | 1,988 to 3,264 | 0 |
 
-We did not run 1 without 2. The p99 is that of the first 6 s. With S3's limit undivided it was 1.3 to 1.5 s over about 50 s, and the slowest push of a later 3 s usually took 0.6 to 1.2 s.
+We did not run 1 without 2. The p99 is that of the first 6 s. With S3's limit undivided it was 1.3, 1.4 and 1.8 s in runs of 50 to 90 s, and the slowest push of a later 3 s usually took 0.6 to 1.5 s.
 Of a push's 480 ms, 380 are its commit, where it waits for a listing and the gap between records.
 
-For 4 and 5 we counted records in the committers' own simulation, as 300 idle servers begin to push. The first 2 s had 37 to 40 before, in five runs, and 4 alone left 13 to 26.
+For 4 and 5 we counted records in the committers' own simulation, as 300 idle servers begin to push. The first 2 s had 36 to 40 before, in five runs, and 4 alone left 11 to 27.
 Two committers lasted to the end in all 5 runs before, and in 9 of 14 with 4 alone. With 5 they parted within 2.5 s in all 16. That simulation has no jitter, so real duels were probably shorter.
 
 **On the real cluster,** with 1 to 3 and 30 GB, [nothing failed](../bugs/open/large-fleet-without-peers.md).
