@@ -61,6 +61,7 @@ Both stay (c94948bf). Five earlier runs, at 211 to 388 MB/s, are left out of the
 - That a deepening could be spared its old versions. A delta does not have the text that it replaced, and the snapshot pack has an old version only until its first layer is written again.
 - That the marker could compare all cut commits at once. It skips what an earlier tree has, so two trees could each leave an entry to the other. The gathering is therefore a pass of its own.
 - **That a request's way into the snapshot pack was safe for many goroutines.** That of a sparse checkout was not. 3a60931f had that race for half an hour; a reading found it, and it has a test.
+- That the pack's header could be flushed before a segment's first read. A clone then could not begin again if that segment had just been swept, and a test failed one time in eight.
 
 ## What is left
 

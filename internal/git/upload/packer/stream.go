@@ -58,11 +58,12 @@ func (s *stream) Write(data []byte) (int, error) {
 
 // join writes entries as they are stored.
 func (s *stream) join(ctx context.Context, prefixes []pack.Prefix) error {
-	if err := s.w.Flush(); err != nil {
-		return err
-	}
 	both, client := cost.Writer(ctx, io.MultiWriter(s.sum, s.client)), cost.Writer(ctx, s.client)
 	return pack.Join(ctx, prefixes, func(piece []byte) error {
+		// Not before a piece has come: an answer that has sent nothing can begin again if its packs are gone.
+		if err := s.w.Flush(); err != nil {
+			return err
+		}
 		s.offset += int64(len(piece))
 		to := both
 		if len(piece) >= besideBytes {
