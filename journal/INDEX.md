@@ -196,7 +196,7 @@
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
-1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md)
+1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)

@@ -9,4 +9,5 @@
 //
 // The default history is too small to show what a cold server reads. For that, have kedge-lab load acme/app into a stand-in
 // with --shape real and --dir, run a gc, and give -from and the same sizes. With no peers, -sample saves memory.
+// With peers, -light gives some of a few servers the share of one in 400, and -metrics by_cause shows what they read.
 package fleet
