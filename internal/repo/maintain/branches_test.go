@@ -211,3 +211,19 @@ func TestPartingHookKeepsItsEventsForAWhile(t *testing.T) {
 		}
 	})
 }
+
+func TestABranchWithAQueueKeepsNoOtherFromExpiring(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.log(wal.Entry{Create: &wal.Create{Settings: wal.Settings{
+			Expiries: expiring.Expiries, Protections: []wal.Protection{{Pattern: "refs/heads/queued", Queue: true}},
+		}}})
+		first := adding(blob(1, 10))
+		for _, name := range []string{"main", "old", "queued"} {
+			s.push(name, git.ID{}, first)
+		}
+		time.Sleep(3 * time.Hour)
+		s.gc()
+		s.checkBranches("main", "queued")
+	})
+}

@@ -90,7 +90,7 @@ func (c collector) expireBranches(ctx context.Context) error {
 					continue
 				}
 				isDefault := ref.Name == cmp.Or(snap.Facts.DefaultBranch, git.DefaultBranch)
-				if isDefault || snap.Settings.Permit(deletion, jobs.Actor) != wal.Accepted {
+				if isDefault || snap.Settings.HasQueue(ref.Name) || snap.Settings.Permit(deletion, jobs.Actor) != wal.Accepted {
 					continue
 				}
 				batch = append(batch, deletion)
