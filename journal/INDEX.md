@@ -162,6 +162,7 @@
 1. [The store's connection pool, gatherers and reading ahead](reviews/own-pool-and-gatherers.md)
 1. [Pins, upkeep's queue and the new commit path under faults](reviews/pins-and-the-queue-under-faults.md)
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
+1. [An attempt to break the merge queue, reverts, offboarding and traces](reviews/queue-reverts-and-offboarding.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
 1. [An independent check of landings, reviews, positions and safe defaults](reviews/rules-changes.md)
@@ -212,6 +213,7 @@
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
+1. [One agent can keep a merge queue from landing anything](bugs/open/one-agent-can-stall-a-queue.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
@@ -500,6 +502,7 @@
 1. [A repeated squash or rebase could double lines in any file](bugs/fixed/repeat-doubles-a-plain-file.md)
 1. [A rebase that was pushed again landed again](bugs/fixed/repeated-rebase-lands-again.md)
 1. [A squash or a rebase that was pushed again landed twice in a `merge=union` file](bugs/fixed/repeated-squash-doubles-a-line.md)
+1. [A repeated `git push -o wait` set the queue back, and denied that it had landed](bugs/fixed/repeated-wait-sets-the-queue-back.md)
 1. [A mirror of `'*'` took a repository back from the mirror that had replaced it](bugs/fixed/replaced-mirror-takes-back.md)
 1. [A landing that was posted again was called rejected, though it had landed](bugs/fixed/reposted-landing-called-rejected.md)
 1. [A rescue takes the refs of a restore that was refused](bugs/fixed/rescue-adopts-a-refused-restore.md)
@@ -698,6 +701,7 @@
 1. [A commit of purged content held up its branch](bugs/fixed/purged-content-stalls-landings.md)
 1. [A writer's own push id made a server spin for ever, and a shared refusal was written to](bugs/fixed/push-id-spins.md)
 1. [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bugs/fixed/readers-take-others-places.md)
+1. [A ref with a candidate's name and another value filled the log with refused steps](bugs/fixed/ref-with-a-candidates-name.md)
 1. [Tiny restores of large forks took a server past six times its memory](bugs/fixed/restores-fill-memory.md)
 1. [With no room for the snapshot pack, a depth-1 clone read the history many times](bugs/fixed/shallow-clone-without-room.md)
 1. [One unanswered request stopped a mirror for good, in silence](bugs/fixed/stalled-source-hangs-mirror.md)
@@ -864,6 +868,7 @@
 1. [`mirror --push` could not make a protected branch beside its alias](bugs/fixed/push-mirror-stops-behind-an-alias.md)
 1. [Push options were stored past the limit on bytes](bugs/fixed/push-options-pass-the-bytes-limit.md)
 1. [The Python client broke on a job's line with U+0085](bugs/fixed/python-client-splits-job-line.md)
+1. [An expired branch with a merge queue kept all others from expiring](bugs/fixed/queued-branch-stops-expiry.md)
 1. [Forks that waited for a checkpoint outlasted an outage of storage by up to 30 s](bugs/fixed/queued-forks-outlast-an-outage.md)
 1. [Large pushes, and reads of the limits, ended one by one in an outage](bugs/fixed/queued-pushes-outlast-an-outage.md)
 1. [A server that started on a full store blamed its credentials](bugs/fixed/quota-taken-for-wrong-credentials.md)

@@ -251,7 +251,10 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	if t.Format() >= wal.Format9 {
 		o.Landing.RequestName = phase.RequestID(ctx)
 	}
-	var adds int64
+	var (
+		adds     int64
+		isRepeat bool
+	)
 	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
 		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s), r.checkRoomForCandidates(s)); err != nil {
 			return err
@@ -262,9 +265,12 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 			adds = k.bytes
 			err = k.requireLFS(ctx, t, r)
 		}
+		if err == nil {
+			isRepeat, err = r.answerRepeatedWait(s, &result)
+		}
 		return err
 	})
-	if err != nil || r.DryRun {
+	if err != nil || r.DryRun || isRepeat {
 		return result, err
 	}
 	endTrial(ctx)
@@ -298,7 +304,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	phase.Of(ctx).Note(slog.Uint64("position", uint64(receipt.Verdict.Position)))
 	// Below format 9 the log does not say, and the trial's word stands. So it does for a repeat, whose stacker may have yet
 	// to learn of a raise: only a rewrite of the branch could have let that land, and it would then have been refused.
-	isRepeat := result.NoChange != nil && !result.NoChange.LandedAs.IsZero()
+	isRepeat = result.NoChange != nil && !result.NoChange.LandedAs.IsZero()
 	if receipt.NoChange != nil || (t.Format() >= wal.Format9 && !isRepeat) {
 		result.NoChange = receipt.NoChange
 	}

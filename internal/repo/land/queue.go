@@ -135,7 +135,7 @@ func (k *step) take(p *propose.Proposer) error {
 	}
 	for _, u := range updates {
 		// The log would refuse it, and each refusal would wake a server to try again.
-		if other, err := k.snapshot.Refs.Conflict(u.Name, ""); err != nil || other != "" {
+		if other, err := k.obstacleTo(u); err != nil || other != "" {
 			return cmp.Or(err, fmt.Errorf("the ref %s is in the way of a candidate", other))
 		}
 	}
@@ -149,6 +149,14 @@ func (k *step) take(p *propose.Proposer) error {
 	}
 	_, err = push.Do(k.ctx, &guarded{at: k.target, lander: k.Lander, replica: p, grants: k.grants, format: p.Format()}, r)
 	return err
+}
+
+// obstacleTo returns the ref, if any, that keeps a candidate's from being made.
+func (k *step) obstacleTo(u wal.Update) (string, error) {
+	if ref, _, err := k.snapshot.Refs.Get(u.Name); err != nil || ref.ID != u.Old {
+		return u.Name, err
+	}
+	return k.snapshot.Refs.Conflict(u.Name, "")
 }
 
 // land moves the branch to the last of some members, unless one's token has ended. It then only drops those.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -101,6 +102,32 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, o
 		}
 	})
 	return position, err
+}
+
+// answerRepeatedWait completes a trial's result, if the request repeats a push that has landed, or is in a merge queue.
+// To replace that one would set back every later candidate. The API's requests are always logged, since they may have keys.
+func (r *Request) answerRepeatedWait(s *replica.Snapshot, result *Result) (isRepeat bool, _ error) {
+	if !r.Waits || r.DryRun || r.PushedTo == "" {
+		return false, nil
+	}
+	if result.NoChange != nil && !result.NoChange.LandedAs.IsZero() {
+		return true, nil
+	}
+	w, errWait := s.Waits().Get(wal.KeptRef(r.Branch, r.Source, r.Grant.Holder()))
+	checks, _, errChecks := s.Checks().Judge(r.Branch, r.Source)
+	if err := cmp.Or(errWait, errChecks); err != nil || w.Position == 0 || checks != wal.Accepted || !s.Settings.HasQueue(r.Branch) {
+		return false, err
+	}
+	var stored storedOrder
+	if err := decoding.Unmarshal(w.Order, &stored); err != nil {
+		return false, err
+	}
+	// A push's options are all of its order.
+	isRepeat = stored.Token == r.Grant.ID && stored.ExpiresUnix == r.Grant.Expires.Unix() && slices.Equal(stored.Options, r.Options)
+	if isRepeat {
+		*result = Result{Position: w.Position, ID: r.Source}
+	}
+	return isRepeat, nil
 }
 
 // keepSource stores what a landing has brought, in the entry that begins its wait.

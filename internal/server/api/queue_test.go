@@ -246,3 +246,56 @@ func TestAQueueBesideARestoreAMirrorAndAPurge(t *testing.T) {
 	}
 	equal(t, "the mirror's candidates", len(get[Refs](a, "repos/acme/copy/refs?prefix=refs/queue/").Refs), 0)
 }
+
+func TestARepeatedPushKeepsItsCandidateAndTellsOfItsLanding(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	work := c.Clone(t, c.Servers[0].Remote("acme/web"))
+	change := work.Commit(map[string]string{"change": "x"})
+	a.commit("main", "ahead", "x")
+	a.ok("PATCH "+web+"/settings", withQueue)
+	waits := func() []browse.Wait { return get[Waits](a, "%s/merges", web).Waits }
+	push := func(strategy string) string {
+		return work.Git("-c", "alias.say=!git push \"$@\" 2>&1 #", "say", "-o", "wait", "-o", "strategy="+strategy, "origin", "HEAD:refs/for/main")
+	}
+
+	push("merge")
+	a.tell(change, "success")
+	first := waits()[0]
+	a.awaitCandidate(Waiting{first.Position, first.Source})
+	contains(t, push("merge"), fmt.Sprintf("since position %d,", first.Position))
+	equal(t, "the landing after a repeat", waits()[0].Position, first.Position)
+	push("squash")
+	equal(t, "another strategy replaces it", a.outcome(Waiting{first.Position, first.Source}).State, "dropped")
+
+	a.testUntilIdle()
+	contains(t, push("squash"), "has already landed on main, as "+a.value("main").String())
+	equal(t, "the landings that then wait", len(waits()), 0)
+}
+
+// The log would refuse each step, and each refusal would call for another.
+func TestARefWithACandidatesNameCostsNoEntries(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	root, change := a.create(), a.commit("change", "change", "x")
+	a.commit("main", "ahead", "x")
+	a.tell(change.ID, "success")
+	const sameCommit = `, "committer": {"name": "ann", "email": "ann@example.com", "time": "2020-01-01T00:00:00Z"}`
+	a.ok("PATCH "+web+"/settings", withQueue)
+	candidate := a.awaitCandidate(a.enqueue("change", sameCommit))
+	a.ok("DELETE "+web+"/merges/change", "")
+	a.testUntilIdle()
+	a.ok("PATCH "+web+"/settings", `{"protections": []}`)
+	a.ok("POST "+web+"/refs", creating(wal.CandidateRef("main", candidate), root.ID))
+	a.ok("PATCH "+web+"/settings", withQueue)
+
+	w := a.enqueue("change", sameCommit)
+	testcluster.Eventually(t, "a server names the ref, or logs a step", func() bool {
+		return strings.Contains(a.server.Log(), "is in the way") || get[Waits](a, "%s/merges", web).Position > w.Position+8
+	})
+	contains(t, a.server.Log(), wal.CandidateRef("main", candidate))
+	a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": %q, "old": "%s", "delete": true}]}`, wal.CandidateRef("main", candidate), root.ID))
+	a.testUntilIdle()
+	equal(t, "main", a.value("main"), candidate)
+}

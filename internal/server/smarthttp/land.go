@@ -66,7 +66,7 @@ func (x *exchange) land(c *commands, identity wal.Request, pack io.Reader, repor
 	}
 	switch branch := strings.TrimPrefix(request.Branch, "refs/heads/"); {
 	case err != nil:
-	case request.Waits && !request.DryRun:
+	case request.Waits && !request.DryRun && result.NoChange == nil:
 		source := wal.KeptRef(request.Branch, request.Source, x.caller.Grant.Holder())
 		report.say(fmt.Sprintf("Not yet landed on %s. It waits for its checks since position %d, as %s\n", branch, result.Position, source))
 	case result.NoChange != nil:
