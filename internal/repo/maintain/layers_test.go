@@ -167,11 +167,12 @@ func (w *world) overwrite(key string, data []byte) {
 func TestAFailureOfStorageReplacesNoLayer(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
-		l := w.start().pushLayered()
-		s := w.start()
-		before := wal.DerivedKeys(s.state().Derived)
+		pusher := w.start()
+		l := pusher.pushLayered()
+		before := wal.DerivedKeys(pusher.state().Derived)
 		l.files[0] = blob(1, 100)
-		s.pushFolder(&l.folder, 0)
+		pusher.pushFolder(&l.folder, 0)
+		s := w.start() // A push may bring the layer's blocks to its own server, which then needs no storage.
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if wal.KindOf(call.Key) == wal.KindSnapshot && !isWrite(call) {
 				return bucket.ErrUnavailable
