@@ -68,6 +68,14 @@ Three machines whose hosts withheld processors had most of the slowest requests.
 
 When a zone returned, the slow requests were those of the returning servers. They took 2.5 s to open the replica, and over a second more for their first lookups. Hence the fifth change.
 
+## The second real run
+
+With those changes, and others made meanwhile, the loop took 201 ms at the median and **570 at p99.** Large loops' p99 fell from 14 s to 884 ms, and nothing failed. Servers took in 0.6 GB a second, of which requests awaited a quarter.
+About a quarter of small fetches and pushes still wait for a block: 7 to 34 ms at p90, and 80 to 180 at p99, in each 10 s. One small fetch waited 7 s, and one push 3.
+
+We did not trace those two, since the access log has the time that a request waited and not its number of reads. In the simulated fleet what remains is a version that the snapshot pack lacks, whose chain of deltas can only be read link by link, and the snapshot pack's newest layers.
+A link can cost a block of rows and one of entries. Cutting that needs a stored list of a chain's blocks, or a peer that has the pack and returns the whole object. Neither fitted before the format froze.
+
 ## Wrong guesses
 
 - That reading folds ahead was much of the bytes.
