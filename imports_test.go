@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/repo/access"},
 	{"internal/repo/land"},
 	{"internal/repo/push", "internal/repo/limit", "internal/repo/spelling"},
-	{"internal/repo/jobs"},
+	{"internal/repo/jobs", "internal/repo/trail"},
 	{"internal/propose"},
 	{"internal/replica"},
 	{"internal/log/loss", "internal/log/confirm", "internal/log/rollup"},

@@ -228,6 +228,8 @@ func perform(ctx context.Context, k *client.Client, operation, repo string, args
 		return one("done", k.Delete(ctx, repo))
 	case "cancel":
 		return one("done", k.CancelLanding(ctx, repo, args[0]))
+	case "audit":
+		return all(k.Audit(ctx, repo, client.AuditQuery{Actor: args[0]}), func(r client.AuditRecord) string { return r.Kind })
 	case "suspend":
 		owner, err := k.SetSuspended(ctx, repo, true)
 		return one(strconv.Itoa(owner.Unheard), err)

@@ -137,6 +137,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### Upkeep
 
 1. [A day's collection that ends](decisions/a-day-collected.md)
+1. [The audit trail is files outside the log, written before events expire](decisions/audit-trail.md)
 1. [Building a whole day, and collecting half of it](decisions/collecting-a-day.md)
 1. [Collection that never takes what someone still needs](decisions/collection.md)
 1. [Repacks search for deltas, and the order rule replaces the depth rule](decisions/delta-search.md)

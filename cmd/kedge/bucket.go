@@ -18,6 +18,7 @@ type bucketCommand struct {
 	BeginAgain bucketBeginAgainCommand `cmd:"" help:"Give up a repository whose index is lost, and free its name."`
 	Promote    bucketPromoteCommand    `cmd:"" help:"End a copy's life as a backup, so that servers can start on it."`
 	Resume     bucketResumeCommand     `cmd:"" help:"Let a cluster, or one repository, go on after a rollback of the bucket."`
+	Audit      bucketAuditCommand      `cmd:"" help:"Show or set how long the audit trail is kept."`
 	Format     bucketFormatCommand     `cmd:"" help:"Show or raise the bucket's format level."`
 }
 

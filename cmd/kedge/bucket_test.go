@@ -59,6 +59,7 @@ var steps = []step{
 	{command: "repo show", arguments: "OWNER/web"},
 	{command: "repo forks", arguments: "OWNER/web"},
 	{command: "log", arguments: "OWNER/web"},
+	{command: "audit", arguments: "OWNER/web"},
 	{command: "usage"},
 	{command: "verify", arguments: "OWNER/web"},
 	{command: "export", arguments: "OWNER/web FOLDER"},

@@ -17,7 +17,7 @@ import (
 // reading has the steps that change nothing.
 var reading = []string{
 	"check list", "landing list", "landing candidates", "hook list", "repo list", "repo show", "repo forks", "log", "usage", "verify", "export",
-	"owner show", "owner export",
+	"audit", "owner show", "owner export",
 }
 
 // bucketSteps has each command that is no step, and names a bucket in its own way. Those with no arguments change nothing in it.
@@ -26,6 +26,7 @@ var bucketSteps = map[string]string{
 	"bucket take-back":   "SPARE TARGET index/acme/web --force --work-dir FOLDER",
 	"bucket begin-again": "TARGET acme/web",
 	"bucket resume":      "TARGET",
+	"bucket audit":       "TARGET 30",
 	"bucket format":      "TARGET 9",
 	"bucket check":       "", "bucket copy": "", "bucket promote": "", "dev": "", "store": "", "clone": "",
 }

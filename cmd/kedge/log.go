@@ -54,6 +54,8 @@ func describeEvent(e browse.Event) string {
 	var lines []string
 	if c := e.Check; c != nil {
 		lines = append(lines, fmt.Sprintf("%scheck %s of %s: %s", start, printable(c.Name), c.Commit, c.State))
+	} else if e.Kind == "lost" {
+		lines = append(lines, start+"the bucket has lost some changes up to this position")
 	} else if e.Kind != "push" && e.Kind != "check" && e.Kind != "wait" {
 		lines = append(lines, start+e.Kind)
 	}

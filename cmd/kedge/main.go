@@ -30,6 +30,7 @@ type commands struct {
 	Clone   cloneCommand   `cmd:"" help:"Clone a repository as git clone does, on all cores."`
 	Repo    repoCommand    `cmd:"" help:"Create, change, fork, collect and delete repositories."`
 	Log     logCommand     `cmd:"" help:"Show who changed which ref, and when."`
+	Audit   auditCommand   `cmd:"" help:"Show who changed which ref, beyond the retention window."`
 	Check   checkCommand   `cmd:"" help:"Record and show the checks of commits."`
 	Landing landingCommand `cmd:"" help:"Land branches once their checks pass."`
 	Revert  revertCommand  `cmd:"" help:"Undo a commit or a landing on a branch."`

@@ -186,7 +186,7 @@ func (f *remoteFlags) onBucket(ctx context.Context, command func(store bucket.Bu
 
 // After a rollback, an administrator needs these commands to see what is left, and to close what it has opened, before resuming.
 var (
-	readsPastHolds    = []string{"export", "log", "repo show"}
+	readsPastHolds    = []string{"export", "log", "audit", "repo show"}
 	worksWhileStopped = append([]string{"repo list", "repo set", "token revoke", "owner show", "owner suspend"}, readsPastHolds...)
 )
 

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/limit"
 	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 // The copy replaces a key only with one that follows from its own. Otherwise it holds the key: it keeps its own, and every
@@ -44,6 +45,10 @@ var successors = map[string]func(old, next []byte) error{
 	level.Key:   level.CheckSuccessor,
 	// A counter may start again at any value, and a server raises a retention that is shorter than its own.
 	age.Key: func(_, next []byte) error { return age.CheckStored(next) },
+	trail.PeriodKey: func(_, next []byte) error {
+		_, err := trail.ParsePeriod(next)
+		return err
+	},
 	maintain.RetentionKey: func(_, next []byte) error {
 		_, err := maintain.ParseRetention(next)
 		return err

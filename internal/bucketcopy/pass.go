@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/fork"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 const (
@@ -122,6 +123,10 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 		if err := p.carryPurges(ctx); err != nil {
 			return err
 		}
+		// It comes last, so that it has all that the copied logs have given up.
+		if err := p.copySpan(ctx, span{prefix: trail.Prefix}); err != nil {
+			return err
+		}
 		p.memo.endPass(cutsOf(p.pages))
 	}
 	p.accepted.Store(nil)
@@ -170,7 +175,7 @@ func (p *pass) checkSource(ctx context.Context) error {
 func (p *pass) copyClustersKeys(ctx context.Context) error {
 	stored, _, err := readIfAny(ctx, p.From, level.Key)
 	if err == nil {
-		err = p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut)})
+		err = p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut, []string{trail.Prefix})})
 	}
 	if err != nil || p.first != nil || p.marker.Load().Stamped || level.Parse(stored).Legacy().DropsStamps {
 		return err

@@ -103,6 +103,7 @@ var doorRows = map[string]doorRow{
 	"PUT /api/v1/repos/{owner}/{name}":               {effect: creates, target: apiRepo, body: text(`{"settings": {"list_all_on_push": true}}`)},
 	"GET /api/v1/repos/{owner}/{name}":               {effect: reads, target: apiRepo},
 	"DELETE /api/v1/repos/{owner}/{name}":            {effect: changes, target: apiRepo, deletes: true},
+	"GET /api/v1/repos/{owner}/{name}/audit":         {effect: maintains, target: apiRepo + "/audit"},
 	"GET /api/v1/repos/{owner}/{name}/dropped":       {effect: maintains, target: apiRepo + "/dropped"},
 	"DELETE /api/v1/repos/{owner}/{name}/dropped":    {effect: changes, target: apiRepo + "/dropped?through=1"},
 	"GET /api/v1/repos/{owner}/{name}/deletions":     {effect: maintains, target: apiRepo + "/deletions"},

@@ -326,7 +326,7 @@ var onChanges = []*attack{
 	// The hooks' address is the server's own discard port, so nobody else is called.
 	{name: "hooks", needs: auth.Admin, clients: 128, most: 5000, lines: lines("POST "+api+"/hooks", "GET "+api+"/hooks", "DELETE "+api+"/hooks/{n}"),
 		body: same(func(turn) []byte { return marshal(object{"url": "http://ci.invalid/", "ref": "never"}) })},
-	{name: "dropped", needs: auth.Admin, clients: 64, most: 2000, lines: lines("GET "+api+"/dropped", "DELETE "+api+"/dropped?through=1")},
+	{name: "dropped", needs: auth.Admin, clients: 64, most: 2000, lines: lines("GET "+api+"/audit", "GET "+api+"/dropped", "DELETE "+api+"/dropped?through=1")},
 	{name: "deletions", needs: auth.Admin, clients: 64, most: 2000, body: same(func(turn) []byte { return []byte("{}") }), lines: lines(
 		"DELETE "+api+"?since=any", "PUT "+api, "DELETE "+api+"?since=any", "GET "+api+"/deletions", "POST "+api+"/undelete",
 	)},

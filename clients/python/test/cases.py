@@ -40,6 +40,8 @@ def perform(client: kedge.Client, operation: str, repo: str, *args: str) -> Iter
         case "cancel":
             client.cancel_wait(repo, args[0])
             yield "done"
+        case "audit":
+            yield from (event["kind"] for event in client.iter_audit(repo, actor=args[0]))
         case "suspend":
             yield str(client.change_owner(repo, {"suspended": True})["servers_unheard"])
         case "revoke-subject":

@@ -33,6 +33,9 @@ async function* perform(client: Client, [operation, repo, ...args]: string[]): A
     case "cancel":
       await client.cancelWait(repo, args[0]);
       return yield "done";
+    case "audit":
+      for await (const event of client.iterAudit(repo, { actor: args[0] })) yield event.kind;
+      return;
     case "suspend":
       return yield String((await client.changeOwner(repo, { suspended: true })).servers_unheard);
     case "revoke-subject":

@@ -45,6 +45,8 @@ const (
 	EventCheck
 	// EventWait has only Waits.
 	EventWait
+	// EventLost is in no log. In an audit trail it stands for events up to its position that the bucket has lost.
+	EventLost
 )
 
 // ConcernsAllRefs reports whether such events are for whoever follows any ref. Others concern the refs that they name.

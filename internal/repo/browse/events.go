@@ -84,6 +84,7 @@ func (u Update) MarshalJSON() ([]byte, error) {
 var eventKinds = map[wal.EventKind]string{
 	wal.EventPush: "push", wal.EventCreate: "create", wal.EventConfigure: "configure", wal.EventDelete: "delete",
 	wal.EventFork: "fork", wal.EventUndelete: "undelete", wal.EventRestore: "restore", wal.EventCheck: "check", wal.EventWait: "wait",
+	wal.EventLost: "lost",
 }
 
 // An EventPage collects the events that concern some refs.

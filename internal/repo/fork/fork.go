@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/limit"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 const (
@@ -260,6 +261,9 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 		var copies []string
 		copies, err = f.doWithout(ctx, d.Fork, child, wal.FileSet{Keys: wanted.keys()})
 		d.Replaces = len(copies) > 0 && child.Repo == snap.Repo
+	}
+	if deleted := d.Ancestors[0].Through; err == nil && d.Replaces {
+		err = trail.Keeper{Bucket: f.Bucket, Replicas: f.Replicas}.KeepDeleted(ctx, snap, deleted, deleted)
 	}
 	if err != nil {
 		f.withdraw(ctx, d.Pins...)

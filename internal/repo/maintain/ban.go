@@ -308,6 +308,9 @@ func (r remover) ban(ctx context.Context, s *wal.State, k kinfolk, has stock) er
 // giveUpDeleted ends the retention of the repository that was deleted at a position.
 func (r remover) giveUpDeleted(ctx context.Context, deleted wal.Position) error {
 	return r.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
+		if err := r.trail().KeepDeleted(ctx, snap, deleted, deleted); err != nil {
+			return err
+		}
 		if snap.Life != wal.Deleted || snap.Log.Deleted != deleted {
 			return r.Propose(ctx, snap.State, wal.Entry{Forget: &wal.Forget{Through: deleted, Alone: true}})
 		}

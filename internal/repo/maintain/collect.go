@@ -41,15 +41,19 @@ type collector struct {
 // horizon returns the position up to which nothing need be retained for readers.
 func (c collector) horizon(s *wal.State) wal.Position { return max(history.Oldest(s), c.unread(s)) }
 
-// condemning returns an entry that ends retention at a horizon. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
-func (c collector) condemning(s *wal.State, packs []*wal.Pack, horizon wal.Position) wal.Entry {
+// expireAt condemns packs, and ends retention at a horizon. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
+func (c collector) expireAt(ctx context.Context, snap *replica.Snapshot, packs []*wal.Pack, horizon wal.Position) error {
+	if err := c.trail().KeepExpiring(ctx, snap, horizon); err != nil {
+		return err
+	}
+	s := snap.State
 	delivered := horizon
 	for _, hook := range s.Hooks {
 		if hook.Cursor < s.Changed {
 			delivered = min(delivered, max(hook.Done(), c.olderThan(s, c.retain+hookGrace)))
 		}
 	}
-	return wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(packs), Expire: horizon, KeepForHooks: horizon - delivered}}
+	return c.Propose(ctx, s, wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(packs), Expire: horizon, KeepForHooks: horizon - delivered}})
 }
 
 // collectYoung closes the generation, and begins a collection if one is worthwhile.
@@ -134,7 +138,7 @@ func (c collector) condemn(ctx context.Context, v *survey, chosen []bool) error 
 	if err := c.stage(ctx, v, chosen); err != nil {
 		return err
 	}
-	if err := c.Propose(ctx, v.snap.State, c.condemning(v.snap.State, packs, v.horizon)); err != nil {
+	if err := c.expireAt(ctx, v.snap, packs, v.horizon); err != nil {
 		return err
 	}
 	c.report.addGarbage(v, func(n int) bool { return chosen[n] })

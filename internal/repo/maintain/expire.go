@@ -24,17 +24,21 @@ const (
 
 // expire gives up what has had its time, other than objects.
 func (c collector) expire(ctx context.Context) error {
-	return errors.Join(c.LogEntry(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx), c.LogEntry(ctx, jobs.TaskExpire, c.forgetDeleted),
+	return errors.Join(c.LogEntry(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx), c.Step(ctx, jobs.TaskExpire, c.forgetDeleted),
 		c.endPartingHooks(ctx), c.Forks.Guard(ctx, c.Repo), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
 }
 
 // forgetDeleted gives up the repositories that have been deleted for long enough.
-func (c collector) forgetDeleted(s *wal.State) *wal.Entry {
+func (c collector) forgetDeleted(ctx context.Context, snap *replica.Snapshot) error {
+	s := snap.State
 	through := c.unreadDeletions(s)
 	if len(s.Log.Recoverable) == 0 || s.Log.Recoverable[0].Position > through {
 		return nil
 	}
-	return &wal.Entry{Forget: &wal.Forget{Through: through}}
+	if err := c.trail().KeepDeleted(ctx, snap, 0, through); err != nil {
+		return err
+	}
+	return c.Propose(ctx, s, wal.Entry{Forget: &wal.Forget{Through: through}})
 }
 
 // endPartingHooks gives up the hooks of deleted repositories once their last events have had their grace.

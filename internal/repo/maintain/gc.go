@@ -164,6 +164,9 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) || hasDeletionIn(snap.State, c.unreadDeletions(snap.State), snap.Position) {
 			return nil
 		}
+		if err := c.trail().KeepDeleted(ctx, snap, 0, snap.Position); err != nil {
+			return err
+		}
 		proposedAt = snap.Position
 		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: c.olderThan(snap.State, wal.KeyLifetime)}
 		_, err := c.Submit(ctx, snap.State, wal.Entry{Purge: purge})
@@ -238,7 +241,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 			return nil
 		}
 		if clean == len(snap.Packs) {
-			return c.Propose(ctx, snap.State, c.condemning(snap.State, nil, horizon))
+			return c.expireAt(ctx, snap, nil, horizon)
 		}
 		v, err := c.survey(ctx, snap, clean, horizon)
 		if err != nil {

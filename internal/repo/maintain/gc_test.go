@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 func TestDryRunPredictsAndWritesNothing(t *testing.T) {
@@ -66,6 +67,11 @@ func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
 		w.outliveDeletion()
 		for range 2 {
 			purged := s.gc().Purged
+			// Its audit trail has a time of its own, after which nothing of that may be left either.
+			must(0, trail.SetPeriod(w.Context(), w.bucket, w.retain))
+			w.outliveRetention()
+			must(s.trail().Sweep(w.Context(), time.Now()))
+			must(0, w.bucket.Delete(w.Context(), trail.PeriodKey))
 			runs := len(w.keysUnder(testRepo.FingerprintPrefix()))
 			if keys, _ := w.usage(""); !purged || keys != 4 || runs != 1 || len(w.keysUnder(testRepo.NameKey())) != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
 				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))

@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 // errOvertaken means that the log has moved on in a way that voids a step.
@@ -44,6 +45,10 @@ type job struct {
 
 func (e *env) newJob(repo wal.Repo, attempts int, progress func(string)) *job {
 	return &job{Job: e.jobs.NewJob(repo, attempts, progress), env: e, retain: e.config.Retain, report: Report{Repo: repo}}
+}
+
+func (e *env) trail() trail.Keeper {
+	return trail.Keeper{Bucket: e.config.Bucket, Replicas: e.config.Replicas}
 }
 
 // derive brings the graphs and the derived files up to date, but for the snapshot pack.

@@ -116,8 +116,11 @@ func (s *Service) sweepRepos(ctx context.Context, perSecond float64, asked bool,
 	if err := s.Forks.SweepStrays(ctx); err != nil {
 		return report, err
 	}
+	// A fault of the trail's must not keep the next sweep from beginning at the first name.
+	freed, errAudit := s.trail().Sweep(ctx, now)
+	report.DeletedBytes += freed
 	_, err = s.saveCursor(ctx, key, "")
-	return report, err
+	return report, errors.Join(errAudit, err)
 }
 
 // saveCursor also returns the bucket's time.

@@ -109,7 +109,7 @@ var bodies = map[string]any{
 	"ReportLine": JobLine[maintain.Report]{}, "VerificationLine": JobLine[verify.Verification]{},
 	"NewSharedHook": NewSharedHook{}, "SharedHook": SharedHook{}, "SharedHooks": SharedHooks{}, "UsagePage": usage.Page{},
 	"RepoName": Name{}, "EndedMirror": EndedMirror{}, "MirrorSource": MirrorSource{},
-	"Owner": Owner{}, "OwnerChange": OwnerChange{},
+	"Audit": Audit{}, "Owner": Owner{}, "OwnerChange": OwnerChange{},
 	"DroppedValues": DroppedValues{}, "DroppedValue": DroppedValue{},
 	"Deletions": Deletions{}, "Undelete": Undelete{}, "Undeleted": Undeleted{}, "Limits": Limits{}, "LimitChange": LimitChange{},
 	"SweepReportLine": JobLine[maintain.SweepReport]{}, "Purge": purgeRequest{}, "PurgeReportLine": JobLine[maintain.PurgeReport]{},

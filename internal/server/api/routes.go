@@ -49,6 +49,7 @@ var routes = []route{
 	{"GET", repoPath + "/name", read, describeName, ""},
 	{"GET", repoPath + "/deletions", admin, listDeletions, ""},
 	{"POST", repoPath + "/undelete", admin, undeleteRepo, "since free_since"},
+	{"GET", repoPath + "/audit", admin, listAudit, "ref actor from after limit"},
 	{"GET", repoPath + "/dropped", admin, listDropped, "after limit"},
 	{"DELETE", repoPath + "/dropped", admin, forgetDropped, "through"},
 	{"GET", repoPath + "/settings", read, getSettings, ""},
