@@ -17,7 +17,7 @@ Topic: upkeep.
 
 **How it stays whole.** Four entries give events up: a `Condemn` that expires, a `Forget`, a `Purge`, and a `Fork` that replaces its deletion. Whoever proposes one first writes those events. So a reader who takes a snapshot and then lists the files misses nothing. A file that is written twice does no harm, since the reader goes by position. An attempt first lists what is there, so a collection that is overtaken does not copy gigabytes again.
 
-**What it costs.** A collection that expires events makes one listing, and for each 4 MiB one read of the age counter and one write. The sweep of all repositories lists `audit/` once, and so does each pass of a copy, after the indexes. A small repository that only grows is never collected, and gets no file.
+**What it costs.** A collection that expires events makes one listing, and for each 4 MiB one read of the age counter and one write. The sweep of all repositories lists `audit/` once, and so does each pass of a copy, after the indexes. A small repository that only grows is never collected, and gets no file. A file of 102 records, nearly all commits to new branches, took 9,270 bytes. The trail has not been run at 250 pushes a second.
 
 **Age.** A file goes only when the counter and the store's clock both say so. The counter alone will not do: one that is begun anew starts at the time of day, and so jumps over all the time in which no server ran.
 

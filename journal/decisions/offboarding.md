@@ -30,3 +30,5 @@ An owner's number is a time, so that a change which a rollback has lost sorts be
 - A narrowed token has its parent's `iat`. With its own, a thief could narrow one on a server that had not yet heard.
 
 **Export and deletion** run in the command, over the existing routes. The bucket and the folder are their only state. A deletion asks before each repository whether the owner is still suspended, which guards against a typo and lets a resumption stop it.
+
+With 200 repositories of one commit, on two servers of `kedge dev` and a busy machine, one run each: the export took 3.5 s, its repeat 0.2 s, and the deletion 1.6 s.
