@@ -388,6 +388,10 @@ func (p *pass) copyPlain(ctx context.Context, k pair) error {
 	} else if err != nil {
 		return err
 	}
+	if k.to.Version != bucket.Absent && trail.IsDamaged(ctx, k.key, data) {
+		p.Log.Warn("a file of the audit trail is damaged in the source, so the copy keeps its own", "key", k.key)
+		return nil
+	}
 	mustRead := successors[k.key] != nil && k.to.Version != bucket.Absent
 	return swapping(ctx, func() (again bool, err error) {
 		var old []byte

@@ -78,6 +78,7 @@ var documentedKinds = map[string]string{
 	"graph":         "not made: it is a derived file too",
 	"holds/":        "not made: it is written from what the forks use, as a pin is",
 	"purged/":       `^purged/`,
+	"audit/":        "not made: see TestCopyKeepsAFileOfTheTrailThatTheSourceHasDamaged",
 	"erased/":       `^erased/`,
 	"names/":        `^names/`,
 	"cluster/":      "not made: see TestLostClusterID",

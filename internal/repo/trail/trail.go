@@ -6,6 +6,7 @@
 package trail
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,6 +43,15 @@ func fileOf(key string) (f file, ok bool) {
 	name := key[strings.LastIndexByte(key, '/')+1:]
 	_, err := fmt.Sscanf(name, fileName, &f.last, &f.first, &f.latestMillis, &f.written)
 	return f, err == nil && f.first > 0 && f.name() == name
+}
+
+// IsDamaged reports whether a key is of the trail, and cannot be read with those bytes.
+func IsDamaged(ctx context.Context, key string, data []byte) bool {
+	if !strings.HasPrefix(key, Prefix) {
+		return false
+	}
+	_, err := wal.DecodeEvents(ctx, data)
+	return err != nil
 }
 
 // recordOf leaves out all free text, which may have secrets. It reports false for an event that the trail does not have.
