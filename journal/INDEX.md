@@ -157,6 +157,7 @@
 1. [The fixes since 4cf4473d, and their independent checks](reviews/format-8-checked.md)
 1. [The rules of format 9, under an independent check](reviews/format-9-checked.md)
 1. [The manual, followed by a newcomer](reviews/manual-followed.md)
+1. [The manual of format 9, followed by a new reader](reviews/manual-of-format-9-followed.md)
 1. [Rollups, the trunk, reading on demand and the new decoder](reviews/new-ways-to-read.md)
 1. [An attempt to break the committer that has one path](reviews/one-way-to-commit.md)
 1. [The store's connection pool, gatherers and reading ahead](reviews/own-pool-and-gatherers.md)
