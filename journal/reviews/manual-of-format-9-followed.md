@@ -10,13 +10,13 @@ No recipe lost data or gave a wrong answer, and no fault was found in the progra
 | README, quick start, API, checks, limits, offboarding, audit | The shell examples. The webhook had a local address. |
 | Using Git, objects | Views in a URL, pins, both kinds of sparse clone, a push that lacks its LFS object, and admitting a check |
 | Landing, the queue | A landing by Git and by the API, a wait, a candidate, a repeat, a cancel, and reverts |
-| Clients, security | Both clients were built, and their snippets run. Minting with Python and with a private key, narrowing and revoking. |
+| Clients, security | Both clients were built, and their snippets run. Minting with Python and with a private key, narrowing and revoking. On one server: TLS, and a rotated, a leaked and a lost secret. |
 | Purge | With a ref in the way, a fork, a deleted fork and an LFS file. The banned object was then refused. |
 | Recovery, with folders as buckets | Restoring, undeleting, repair from a cache and from a copy, a rescue, taking an index back, a held repository, a stopped cluster, and promoting a copy and its copy |
 | The upgrade | Two servers of `f9f247db`, replaced one at a time. One went back and forward again. Then the level, the sweep, and a pass to the old copy. |
 | Moving in | An import, both directions with a bare repository as the old host, and Kedge to Kedge |
 
-Not run: packages, systemd, TLS, proxies, Ceph, Go modules, traces to a collector, rotating the secret, the console in a browser, the README's test command, and upgrades from before format 8. The Python wheel was installed beside the system's PyJWT.
+Not run: packages, systemd, proxies, Ceph, Go modules, traces to a collector, the console in a browser, the README's test command, and upgrades from before format 8. The Python wheel was installed beside the system's PyJWT.
 
 ## What stopped the reader
 
