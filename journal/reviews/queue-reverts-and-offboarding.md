@@ -23,8 +23,9 @@ A throwaway test made random moves for 50 s on three servers. It landed by Git a
 |---|---|
 | 3, with SHA-256, Git 2.56 and a retention of 6 s | All passed, with 646 waits. |
 | 3, with SHA-1 and 15 s | One passed. Two said "landed twice", by a rule that also counted two waits of one commit that end in the same event. The later runs counted the events' landings instead. |
+| 3, with SHA-1 and 10 s, after the fixes | All passed, with 164 waits. |
 
-One of those two also ended with a ref under `refs/waits/` that no landing had, so it never reached its last checks. By the code, only a restore of a backup that has such a ref can do that. A run that was to prove it timed out on the loaded machine.
+One of the two that failed also ended with a ref under `refs/waits/` that no landing had, so it never reached its last checks. A later run left one too, and its events showed that a restore had brought it back. The page now says that restores do so.
 
 These were each tried once, and held:
 
