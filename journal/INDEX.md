@@ -164,6 +164,7 @@
 1. [Pins, upkeep's queue and the new commit path under faults](reviews/pins-and-the-queue-under-faults.md)
 1. [Purge, and collection in stages, were checked for lost data and leaks](reviews/purge-and-staged-collection.md)
 1. [An attempt to break the merge queue, reverts, offboarding, traces and the audit trail](reviews/queue-reverts-and-offboarding.md)
+1. [An attempt to break the faster reads and confirmations](reviews/reads-and-confirmations-checked.md)
 1. [Receivers' records, the shorter loop and the indexed history](reviews/receivers-records.md)
 1. [The end of the round for correctness](reviews/round-ended.md)
 1. [An independent check of landings, reviews, positions and safe defaults](reviews/rules-changes.md)
