@@ -53,7 +53,7 @@ func ReadRules(ctx context.Context, b Bucket) (Rules, error) {
 
 // folders has the start of every key that Kedge writes. The bucket may hold other things beside them, with rules of their own.
 var folders = []string{
-	"announce/", "cluster/", "copy/", "data/", "erased/", "expiring/", "fingerprints/", "forks/", "format/", "holds/",
+	"announce/", "audit/", "cluster/", "copy/", "data/", "erased/", "expiring/", "fingerprints/", "forks/", "format/", "holds/",
 	"hooks/", "index/", "keys/", "limits/", "maintain/", "members/", "names/", "purged/", "revoked/",
 }
 
