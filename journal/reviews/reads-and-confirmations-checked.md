@@ -6,12 +6,12 @@
 
 ## The log
 
-In the runs of 20 servers, each push was listed at once through three servers, and then moved through another. `--direct-reads 100` sent about half of the reads through a peer.
+In the runs of 20 servers, each new ref was listed at once through three random servers, and then moved by a second push. `--direct-reads 100` sent about half of the reads through a peer.
 
 | run | size | outcome |
 |---|---|---|
-| 20 servers: pauses of three at a time, starts with no cache, an outage of 3 s | 2,400 pushes, 3,597 listings | None was stale or refused. |
-| 20 servers, upgraded from f9f247db four at a time and raised to level 9; then three pauses of the committer | 7,500 pushes, 11,244 listings | The same. |
+| 20 servers: pauses of three at a time, starts with no cache, an outage of 3 s | 2,400 pushes, 3,597 listings | None was stale or refused. One connection was reset while servers were being killed. |
+| 20 servers, upgraded from f9f247db four at a time and raised to level 9; then three pauses of the committer | 7,500 pushes, 11,244 listings | None was stale, and none failed. |
 | 20 servers that reach no peer; three pauses of the committer | 1,450 pushes, 2,187 listings | The same. |
 | 4 servers, upgraded one at a time at level 8; one went back and forward again; a `gc` at each step | 1,966 pushes by Git, each fetched elsewhere | None failed. The level could not be raised while an old server ran. |
 | `torture run --servers 20 --direct-reads 200 --seed 90417 --safety-only` | 20,006 operations, 74 faults | No violation. |
