@@ -33,8 +33,9 @@ Not run: packages, systemd, proxies, Ceph, Go modules, traces to a collector, th
 | Limits | `bytes=50GB` was shown as 47 GiB. | The examples use GiB. |
 | Words | *Owner*, *subject*, *iat*, *candidate*, *committer* and *replica* came before their definitions. Several rows in the page on traces were fragments. | Each is defined or linked, and the rows are whole. |
 | Known issues | One row still said that a fleet with no peers fails most pushes. Another said that `gc` fails where it exits with 3. | They agree with the open bugs. |
+| Guarantees | Another check found that the new features made three sentences say too much. | They name suspensions, the minter's clock, and the 12 hours of a waiting landing. |
 
 ## Length
 
 Four new pages had brought the README and the manual to over 20,000 words. Topics that a command's help or a refusal already explains were dropped, and a few limits moved to `internal/README.md`.
-That leaves about 19,600, where the aim was 18,000. What remains is mostly promises, their limits, and recipes for emergencies.
+That leaves about 19,700, where the aim was 18,000. What remains is mostly promises, their limits, and recipes for emergencies.
