@@ -84,8 +84,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// hunt runs schedules until one shows the bug's symptom. Most bugs show in the first few, so it tries
-// twice as many at once each time. With -seeds it runs that many, to tell how often one does.
+// hunt runs schedules until one shows the bug's symptom. Most bugs show in the first few, so each
+// that ends starts two more, and none waits for one that the bug makes spin. With -seeds it runs that many, to tell how often one does.
 func (b bug) hunt(t *testing.T, binary string, firstSeed int) {
 	var (
 		mu            sync.Mutex
@@ -94,7 +94,7 @@ func (b bug) hunt(t *testing.T, binary string, firstSeed int) {
 	)
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
-	try := func(seed int) bool {
+	try := func(seed int) {
 		_, err := replay(ctx, binary, seed)
 		mu.Lock()
 		defer mu.Unlock()
@@ -105,11 +105,23 @@ func (b bug) hunt(t *testing.T, binary string, firstSeed int) {
 				giveUp() // The bug may be making another schedule spin.
 			}
 		}
-		return ctx.Err() == nil
 	}
-	for limit := cmp.Or(*seeds, maxSeedsToCatch); tried < limit && ctx.Err() == nil; {
-		forSeeds(firstSeed+tried, min(tried+2, limit-tried), try)
+	var running sync.WaitGroup
+	limit := cmp.Or(*seeds, maxSeedsToCatch)
+	turns := make(chan struct{}, 2*limit+2)
+	addTwoTurns := func() {
+		turns <- struct{}{}
+		turns <- struct{}{}
 	}
+	addTwoTurns()
+	for i := 0; i < limit && ctx.Err() == nil; i++ {
+		<-turns
+		running.Go(func() {
+			try(firstSeed + i)
+			addTwoTurns()
+		})
+	}
+	running.Wait()
 	if caught == 0 {
 		t.Fatalf("%d schedules show no %q", tried, b.symptom)
 	}
