@@ -2,7 +2,6 @@ package propose
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -95,7 +94,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.
 		}
 		if err != nil {
-			return wal.Verdict{}, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+			return wal.Verdict{}, replica.Unknown(err)
 		}
 		if verdict.Code != wal.Void || stamps == maxStamps {
 			return verdict, nil

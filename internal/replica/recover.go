@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/pack"
@@ -23,6 +24,14 @@ var ErrOvertaken = errors.New("other changes kept coming first; try again")
 // ErrUnknown means that an entry may or may not have been applied, and that it
 // may yet be. Whoever gets it must claim neither success nor failure.
 var ErrUnknown = errors.New("the outcome is unknown")
+
+// Unknown returns the [ErrUnknown] of a change that was sent, and then met an error. It is never also [ErrOvertaken], which would say that it was not applied.
+func Unknown(cause error) error {
+	if errors.Is(cause, ErrOvertaken) {
+		return fmt.Errorf("%w: other changes kept it from being confirmed", ErrUnknown)
+	}
+	return fmt.Errorf("%w: %w", ErrUnknown, cause)
+}
 
 // A Source takes a snapshot, as [Replica.Confirm] and [Replica.Recent] do.
 type Source func(context.Context) (*Snapshot, error)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -195,7 +194,7 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		f.withdraw(ctx, d.Pins...)
 	case d.Replaces:
 		if err = f.Guard(ctx, child.Repo); err != nil {
-			err = fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+			err = replica.Unknown(err)
 		}
 	}
 	return Result{Verdict: verdict, From: d.from, Settings: d.Settings, Hooks: d.Hooks}, err
