@@ -380,6 +380,7 @@
 1. [Below level 8, an alias was refused because "size limits changed"](bugs/fixed/alias-is-refused-for-size-limits.md)
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
+1. [A push that was applied was told that it had lost a race](bugs/fixed/applied-push-called-overtaken.md)
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
 1. [One bad read marked a sound LFS object as damaged](bugs/fixed/bad-read-marks-an-lfs-object.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
