@@ -52,6 +52,7 @@
 1. [Where the loop's last milliseconds and cores are](measurements/loop-traced.md)
 1. [Thousands of pushes a second, on separate machines](measurements/rates.md)
 1. [Where the slow loops' time goes, and one place that hedges](measurements/slow-loops.md)
+1. [The loop at the end of format 9](measurements/the-loop-at-the-end-of-format-9.md)
 
 #### Refs and objects
 
