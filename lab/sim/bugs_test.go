@@ -153,7 +153,7 @@ var bugs = []bug{
 	},
 	{
 		"timeout-is-refusal", regexp.MustCompile(`client was told`),
-		[]edit{{"propose/submit.go", `"%w: %w", replica.ErrUnknown`, `"%v: %w", replica.ErrUnknown`}},
+		[]edit{{"propose/submit.go", "replica.Unknown(err)", "err"}},
 	},
 	{
 		"no-deduplication", regexp.MustCompile(`after its verdict`),
