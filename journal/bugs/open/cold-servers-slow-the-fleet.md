@@ -6,5 +6,6 @@
 - **Showed:** When 130 of 400 servers returned with empty disks, some loops through the others took up to 19 s, for over 30 s. When all restarted so, 11 requests timed out. Just after the fleet had started, most fetches with `--deepen` did too.
 - **Cause:** Each server built a copy, however little it was asked for, and requests' reads waited behind that on the links. A new server also took requests seconds before it could answer them.
 - **Tried:** [Pacing a zone's return](../fixed/zone-returns-at-once.md), and giving a newcomer no role for half a minute. Both held in the simulated fleet, and not here.
-- **Fix:** [Demand decides what a server reads](../../decisions/demand-decides-what-is-read.md). With its first part, a zone's return slowed mostly the returning servers, for 13 s. The rest, and a rolling restart, have yet to be judged at full size.
+- **Fix:** [Demand decides what a server reads](../../decisions/demand-decides-what-is-read.md). With its first part, a zone's return slowed mostly the returning servers, for 13 s. 
+- **Left:** [At full size](../../measurements/where-the-time-goes.md#the-other-targets) the other servers now ride out a zone's return. But when all restart with empty disks in two minutes, the p99 still reaches 25 s, and three clones timed out. That is not traced.
 - **Test:** `TestOnlyABusyServerOfManyBuildsACopy`, `TestBulkInALargeZoneFillsALinkButNotItsQueue` and `TestNewServerOfALargeFleetOpensItsBusyRepositoriesFirst`. The simulated fleet shows it with a real history, `-stores 1` and the story `kill`.

@@ -13,5 +13,6 @@
   [A refusal's p99 is over 50 ms, and a long overload was slow to clear.](../../decisions/credits.md#figures)
 - **On separate machines,** [three times the peak left no outcome unknown,](../../measurements/full-size-of-format-9.md#thousands-of-pushes) and 78% of the peak was accepted. But ten minutes at 20,000 a second left 2,490 unknown, while hosts withheld processors from some servers.
   [That is fixed,](../fixed/slow-replica-leaves-outcomes-unknown.md) and so are [most late refusals.](../../decisions/what-an-overload-costs.md) The lower rate is left, and a storm of handshakes.
+- **With those fixes,** [ten minutes at 20,000 a second still left 950 unknown,](../../measurements/where-the-time-goes.md#thousands-of-pushes) in one stall. When some of a bucket's stores seem to have filled, pushes were not refused, and 532,074 were unknown. The peak of four servers may also have fallen.
 - **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
   No test shows the lower rate, since a fake clock charges nothing for a refusal.
