@@ -87,6 +87,7 @@
 
 #### Checking
 
+1. [What keeps CI over 12 minutes](measurements/ci-at-the-end-of-format-9.md)
 1. [The README of 5935a5c: what its fixes cost, its limits, and its changelog](measurements/costs-of-format-4.md)
 1. [The main job under field conditions, before this round](measurements/field-before.md)
 1. [A simulated fleet, and what it used before the block cache](measurements/fleet-simulation.md)
