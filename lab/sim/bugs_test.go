@@ -153,7 +153,7 @@ var bugs = []bug{
 	},
 	{
 		"timeout-is-refusal", regexp.MustCompile(`client was told`),
-		[]edit{{"propose/submit.go", "replica.Unknown(err)", "err"}},
+		[]edit{{"replica/recover.go", `"%w: %w", ErrUnknown`, `"%v: %w", ErrUnknown`}},
 	},
 	{
 		"no-deduplication", regexp.MustCompile(`after its verdict`),
