@@ -2,7 +2,7 @@
 
 Topic: the log.
 
-2027-01-10. 5a56d854 ran in turn with the release, f9f247db. Only a fix to an error's wrapping followed it. **The loop's targets for p50, p99 and cores are all missed.** The median is 19 ms under the release's, but the gain at p99 is small, and the heap has doubled. [The trace](loop-traced.md) has the bottlenecks; no new profile was taken.
+2027-01-10. 5a56d854 ran in turn with the release, f9f247db, and the first version, 1c945b5. Only a fix to an error's wrapping followed it. **The loop's targets for p50, p99 and cores are all missed.** The median is 19 ms under the release's, but the gain at p99 is small, and the heap has doubled. [The trace](loop-traced.md) has the bottlenecks; no new profile was taken.
 
 One machine of 32 cores, tmpfs, 8 servers, reference rates, views, 100,000 files, 10,000 commits, **20,000 refs (not 2 million), and no full clones**. Each series had a new seed, and the newer build's `kedge-lab` drove both builds.
 Each run began from a copy of a cluster that had 25 s of upkeep after loading. No answer was wrong, and no request failed except through a killed server. Cells are runs 1, 2 and 3, and times are in ms.
@@ -34,7 +34,26 @@ Runs lasted 20 s, after 7 of warm-up, with seed 100930. None blamed the generato
 
 ## Beside the first version
 
-1c945b5 was last compared in [the series before](loop-beside-two-builds.md).
+These had `--own-connections`, 20 s and seed 100942. The host withheld 6 processor-seconds in the run marked \*, and under 3 in the others.
+
+| | 1c945b5 | 5a56d854 |
+|---|---|---|
+| loop p50 | 137, 136, 136 | 100\*, 97, 97 |
+| loop p99 | 213, 189, 191 | 323\*, 135, 146 |
+| small loops' p99 | 173, 176, 175 | 317\*, 126, 130 |
+| large loops' p50 | 240, 233, 233 | 199\*, 160, 160 |
+| depth-1 clones' p99 | 284, 265, 281 | 1,057\*, 281, 247 |
+| server cores | 4.66, 4.04, 4.09 | **4.91\*, 4.24, 4.33** |
+| peak heap, MiB | 290, 310, 295 | **2,207\*, 2,250, 1,271** |
+| $ an hour | 3.58, 3.62, 3.60 | 2.47\*, 2.50, 2.51 |
+| a first push, p50 of 150 | 80.3, 80.3, 79.5 | 80.3, 79.5, 78.7 |
+| its p99 | 87, 86, 85 | **106, 113, 104** |
+| a cold small clone, p50 of 150 | 35.5, 34.8, 35.2 | **35.9, 35.5, 35.9** |
+| its p99 | 38, 37, 38 | **41, 40, 41** |
+
+\* No result: the generator began requests 44 ms late at p99.
+
+**The first version may be better in no figure, and it is in the five in bold.** The two clean runs had a p99 of 135 and 146, where the same build had 161 to 178 beside the release, with another seed on a busier host. So the p99 is not known to better than about 20 ms.
 
 ## Did the changes for 400 servers cost one machine anything?
 
@@ -49,7 +68,7 @@ They added timers to every request. bd5a275d is from before them. These runs had
 | processor-seconds withheld, in 38 s | 4, 12, 8 | 1, 27, 10 |
 
 The times did not move. Cores rose by 0.1 to 0.3 in each pair, which is as much as runs differ. The heap rose, and that was not traced.
-[The last series](loop-beside-two-builds.md) gave a p99 of 136 in runs of 10 s. Neither build repeats that in 20 s, so the manual now gives the higher figure.
+[The last series](loop-beside-two-builds.md) gave a p99 of 136 in runs of 10 s. Neither build repeated that here. The manual gives the series beside the release, which is the worse of the final two.
 
 ## The other targets
 
