@@ -36,7 +36,7 @@ All ran with Git 2.56, at the lowest priority, on a machine that CI and other wo
 
 - **During a rolling upgrade, a repeat of a waiting landing does not get exactly the first answer.** A new server's 202 has the field `source`, and an old one's has not. All 64 cases differ only in that. The position is the same, and each key applied once.
 - **A server held 2 MB of an idle repository for over 60 s,** in 110502, with `--idle-after 8s`. The others emptied within 54 s. Three sweeps ended during that minute, which may have kept the files in use, but that was not shown. In the second run all had emptied after 43 s.
-- **In an outage, a cold clone took 19 s to fail,** where each request is promised 15 s. That was `storage-hang` on 120305cd, at a load of about 200. On 5a56d854 it took 9 s. Starvation may explain it, and so may two waits of 9 s in a row. The cause was not found.
+- **In an outage, a cold clone took 19 s to fail,** where each request is promised 15 s. That was `storage-hang` on 120305cd, at a load of about 200. On 5a56d854 it took 9 s, as it did in six more runs each of 120305cd and f9f247db, at a lower load. Starvation may explain it, and so may two waits of 9 s in a row. The cause was not found.
 
 ## The scripts
 
