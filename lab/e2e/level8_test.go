@@ -24,11 +24,14 @@ func includesJSON(got, want string) bool {
 	return json.Unmarshal([]byte(got), &a) == nil && json.Unmarshal([]byte(want), &b) == nil && includes(a, b)
 }
 
-// The last release refuses any field that format 8 lacks, so it is the judge of what is written at level 8.
+// A release refuses any field that its format lacks, so it is the judge of what is written at its level.
 // The lab's cases have every route and command.
-func TestLastReleaseReadsAllThatIsWrittenAtLevel8(t *testing.T) {
-	old := testcluster.LastRelease(t)
-	c := start(t, config{Level: int(wal.Format8), Flags: []string{"--webhook-private"}})
+func TestEachReleaseReadsAllThatIsWrittenAtItsLevel(t *testing.T) {
+	testcluster.EachRelease(t, checkReleaseReadsAll)
+}
+
+func checkReleaseReadsAll(t *testing.T, level wal.Format, old string) {
+	c := start(t, config{Level: int(level), Flags: []string{"--webhook-private"}})
 	s := c.Servers[0]
 	c.Program = old
 	reader := c.Add() // It commits for about half of the repositories.

@@ -32,6 +32,8 @@ type oldBucket struct {
 	// Refusals are writes, and Waiting is the commit of a landing that waits for a check. Not every archive has those.
 	Refusals []oldAnswer
 	Waiting  string
+	// Candidate, from format 9 on, is the commit that the queue of acme/queued is testing.
+	Candidate string
 	// LFS says, for each living repository, whether it has each object.
 	LFS map[string]map[string]bool
 }
@@ -99,8 +101,8 @@ func (b *oldBucket) level() wal.Format { return level.Parse([]byte(b.under("form
 
 // levelInUse returns the level that the bucket should have once this build has written to it.
 func (b *oldBucket) levelInUse() wal.Format {
-	if b.format == wal.Format8 {
-		return wal.Format8
+	if b.format >= wal.Format8 {
+		return b.format
 	}
 	return wal.NewestFormat
 }
@@ -282,6 +284,13 @@ func checkMovesOn(t *testing.T, b *oldBucket) {
 		})
 		_, limits := s.Do(http.MethodGet, "/api/v1/limits", b.Token, nil)
 		checkSays(t, limits, "4321")
+	}
+	if b.Candidate != "" {
+		kedge("check", "report", "acme/queued", b.Candidate, "test", "success")
+		testcluster.Eventually(t, "the change that was being tested lands", func() bool {
+			_, tip := s.Do(http.MethodGet, "/api/v1/repos/acme/queued/refs/main", b.Token, nil)
+			return strings.Contains(tip, b.Candidate)
+		})
 	}
 	for name := range b.LFS {
 		kedge("verify", name)

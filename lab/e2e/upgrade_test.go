@@ -150,7 +150,11 @@ func formatIn(t *testing.T, store bucket.Bucket, name wal.Repo) wal.Format {
 
 func TestLoadedClusterRollsToAHigherFormatLevel(t *testing.T) {
 	long.Test(t)
-	old, present := testcluster.LastRelease(t), testcluster.Program(t)
+	testcluster.EachRelease(t, checkRolls)
+}
+
+func checkRolls(t *testing.T, from wal.Format, old string) {
+	present := testcluster.Program(t)
 	c := start(t, config{Servers: 3, Program: old})
 	setLevel := func(to wal.Format) string { return fmt.Sprint(c.Kedge("bucket", "format", c.Bucket, fmt.Sprint(to))) }
 	store := buckettest.Open(t, c.Bucket, "test")
@@ -172,13 +176,13 @@ func TestLoadedClusterRollsToAHigherFormatLevel(t *testing.T) {
 	load.restart(2, present)
 	load.collect(present, old)
 	load.restart(1, old)
-	checkSays(t, setLevel(wal.NewestFormat), "the server s1 reads formats only up to 8")
+	checkSays(t, setLevel(wal.NewestFormat), fmt.Sprint("the server s1 reads formats only up to ", from))
 	load.restart(1, present)
-	if got := formatIn(t, store, "acme/web"); got != wal.Format8 {
+	if got := formatIn(t, store, "acme/web"); got != from {
 		t.Errorf("format %d was written before the level was raised", got)
 	}
 	if c.Servers[0].Metric(levelsBehind) == 0 {
-		t.Error("no alert says that the level is still 8")
+		t.Errorf("no alert says that the level is still %d", from)
 	}
 
 	checkSays(t, setLevel(wal.NewestFormat), fmt.Sprint("The format level is ", wal.NewestFormat))
@@ -189,7 +193,7 @@ func TestLoadedClusterRollsToAHigherFormatLevel(t *testing.T) {
 	load.awaitRounds()
 	load.collect(present, present)
 	checkSame(t, c, idle, c.Servers[2].Remote("acme/idle"))
-	if got := formatIn(t, store, "acme/idle"); got != wal.Format8 {
+	if got := formatIn(t, store, "acme/idle"); got != from {
 		t.Errorf("an idle repository has moved to format %d", got)
 	}
 	checkSays(t, setLevel(wal.Format5), "cannot be lowered")
@@ -204,9 +208,9 @@ func TestLoadedClusterRollsToAHigherFormatLevel(t *testing.T) {
 	}
 }
 
-// The last release can run at level 7, and so stands here for all earlier ones.
+// The release of format 8 can run at level 7, and so stands here for all earlier ones.
 func TestOutdatedBucketIsRaisedOnlyOnceItsServersHaveStopped(t *testing.T) {
-	old := testcluster.LastRelease(t)
+	old := testcluster.Release(t, wal.Format8)
 	for name, stop := range map[string]func(*server){"stopped": (*server).Stop, "killed": (*server).Kill} {
 		for _, replaces := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", replaces), func(t *testing.T) {
@@ -240,7 +244,7 @@ func TestOutdatedBucketIsRaisedOnlyOnceItsServersHaveStopped(t *testing.T) {
 }
 
 func TestSilentServerOfAnOutdatedBucketMustBeCalledStopped(t *testing.T) {
-	c := start(t, config{Program: testcluster.LastRelease(t), Level: int(wal.Format7)})
+	c := start(t, config{Program: testcluster.Release(t, wal.Format8), Level: int(wal.Format7)})
 	c.Servers[0].Signal(syscall.SIGSTOP)
 	create, raise := []string{"repo", "create", "acme/new", "--bucket", c.Bucket}, []string{"bucket", "format", c.Bucket, fmt.Sprint(wal.NewestFormat)}
 	checkSays(t, fmt.Sprint(c.Kedge(create...)), "s0, may still be running")

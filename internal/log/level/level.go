@@ -1,7 +1,7 @@
 // Package level keeps a bucket's format level: the newest format that its servers may write.
 //
-// This build writes formats 8 and 9. At level 8 it shares a bucket with servers of the last release, which are upgraded
-// one at a time, and can go back, until an operator raises the level. A bucket below that is outdated: it can be read as
+// This build writes formats 8 to 10. Below level 10 it shares a bucket with servers of earlier releases, which are upgraded
+// one at a time, and can go back, until an operator raises the level. A bucket below level 8 is outdated: it can be read as
 // it is, and is raised before the first write, once its older servers have stopped. A new bucket begins at the newest level.
 package level
 
@@ -148,7 +148,7 @@ func (l *Level) write(ctx context.Context, old bucket.Version, to wal.Format) er
 }
 
 // Raise makes the bucket's level at least to. Every server must be able to read that format.
-// A new bucket can be given level 8, so that the last release can share it.
+// A new bucket can be given level 8 or 9, so that an earlier release can share it.
 func (l *Level) Raise(ctx context.Context, to wal.Format) error {
 	for {
 		version, err := l.read(ctx)

@@ -23,13 +23,15 @@ const (
 	Format5 Format = 5
 	Format6 Format = 6
 	Format7 Format = 7
-	// Format8 is the oldest that is written, while servers of the last release may share the bucket.
+	// Format8 is the oldest that is written, while servers of its release may share the bucket.
 	Format8 Format = 8
 	// Format9 keeps the rules of format 8, and adds those that internal/log/FORMAT.md lists. Only an entry of format 9 sets a field
-	// that format 8 lacks, so that servers of the last release can read all that is written at level 8.
+	// that format 8 lacks, so that servers of format 8 can read all that is written at level 8.
 	Format9 Format = 9
+	// Format10 is to format 9 as that is to format 8.
+	Format10 Format = 10
 	// NewestFormat is the newest that this build can read and write.
-	NewestFormat = Format9
+	NewestFormat = Format10
 )
 
 // Legacy returns where the format departs from format 8.

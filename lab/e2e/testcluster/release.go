@@ -10,40 +10,58 @@ import (
 
 	"kedge.dev/kedge/internal/base/gotool"
 	"kedge.dev/kedge/internal/git/hashtest"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
-// lastRelease is the commit of the release of format 8.
-const lastRelease = "f9f247db"
+// releases builds, once, the program of each release that can share a bucket with this build.
+var releases = map[wal.Format]release{wal.Format8: releaseAt("f9f247db"), wal.Format9: releaseAt("81d06a91")}
 
-// LastRelease returns the path of that release's program. It skips the test if the source has come without its history.
-func LastRelease(t testing.TB) string {
+type release struct {
+	commit string
+	build  func() (string, error)
+}
+
+func releaseAt(commit string) release {
+	return release{commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) })}
+}
+
+// EachRelease runs a test with the program of each such release.
+func EachRelease(t *testing.T, test func(t *testing.T, format wal.Format, program string)) {
+	for format := wal.Format8; format < wal.NewestFormat; format++ {
+		t.Run(fmt.Sprint("format", format), func(t *testing.T) { test(t, format, Release(t, format)) })
+	}
+}
+
+// Release returns the path of the program of a format's release. It skips the test if the source has come without its history.
+func Release(t testing.TB, format wal.Format) string {
 	t.Helper()
 	hashtest.NeedSHA1(t)
 	Program(t)
-	if err := exec.Command("git", "cat-file", "-e", lastRelease+"^{commit}").Run(); err != nil {
-		t.Skipf("the history has no commit %s: %v", lastRelease, err)
+	r := releases[format]
+	if err := exec.Command("git", "cat-file", "-e", r.commit+"^{commit}").Run(); err != nil {
+		t.Skipf("the history has no commit %s: %v", r.commit, err)
 	}
-	program, err := buildLastRelease()
+	program, err := r.build()
 	must(t, err)
 	return program
 }
 
-// buildLastRelease keeps the source in one place, since Go's build cache goes by its path.
-var buildLastRelease = sync.OnceValues(func() (string, error) {
+// buildRelease keeps the source in one place, since Go's build cache goes by its path.
+func buildRelease(commit string) (string, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	dir := filepath.Join(cache, "kedge-test-"+lastRelease)
+	dir := filepath.Join(cache, "kedge-test-"+commit)
 	if _, err := os.Stat(dir); err != nil {
-		if err := unpackLastRelease(dir); err != nil {
+		if err := unpackRelease(commit, dir); err != nil {
 			return "", err
 		}
 	}
 	return gotool.Build(dir, "kedge")
-})
+}
 
-func unpackLastRelease(dir string) error {
+func unpackRelease(commit, dir string) error {
 	root, err := gotool.Root()
 	if err != nil {
 		return err
@@ -51,10 +69,10 @@ func unpackLastRelease(dir string) error {
 	draft := fmt.Sprint(dir, ".", os.Getpid())
 	defer os.RemoveAll(draft)
 	const script = `mkdir -p "$2" && git archive -o "$2/source.tar" "$1" && tar -xf "$2/source.tar" -C "$2" && rm "$2/source.tar"`
-	unpack := exec.Command("sh", "-c", script, "sh", lastRelease, draft)
+	unpack := exec.Command("sh", "-c", script, "sh", commit, draft)
 	unpack.Dir = root
 	if out, err := unpack.CombinedOutput(); err != nil {
-		return fmt.Errorf("unpack %s: %w: %s", lastRelease, err, out)
+		return fmt.Errorf("unpack %s: %w: %s", commit, err, out)
 	}
 	if err := os.Rename(draft, dir); !os.IsExist(err) { // Another package's tests may have been first.
 		return err
