@@ -8,7 +8,8 @@ import (
 
 // A Revert asks for a commit on Target that undoes another.
 type Revert struct {
-	// Commit and Base are full ids. All between them is undone. Base defaults to the commit's first parent.
+	// Commit and Base are full ids. All between them is undone. Base defaults to the commit's parent.
+	// For a merge, that is the one from which Target moved to it. If the log does not show that, Base is needed.
 	Commit string `json:"commit"`
 	Base   string `json:"base,omitempty"`
 	// Landing says that Commit is the result or the source of a landing, all of which is to be undone.

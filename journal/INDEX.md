@@ -347,6 +347,7 @@
 1. [A fork that was put back was destroyed by its parent's sweep](bugs/fixed/restored-fork-swept.md)
 1. [A push was acknowledged on top of a file that a restore of the bucket had removed](bugs/fixed/restored-in-mid-push.md)
 1. [A report that was sent again undid a later failure](bugs/fixed/retried-check-undoes-failure.md)
+1. [A revert of a merge kept the bad change, and removed everyone else's](bugs/fixed/revert-undoes-other-peoples-work.md)
 1. [A sweep's deletion that lands after a rollback removes a file that the older log needs](bugs/fixed/rollback-meets-a-deletion.md) (outside the model)
 1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/fixed/rollbacks-to-and-fro.md) (outside the model)
 1. [A second `--finish` succeeded without the LFS objects that the first had named](bugs/fixed/second-finish-hides-missing-lfs.md)

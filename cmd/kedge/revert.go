@@ -15,7 +15,7 @@ type revertCommand struct {
 	Commit  string   `arg:"" help:"The full id of the commit to undo."`
 	Target  string   `arg:"" help:"The branch that has it."`
 	Landing bool     `xor:"extent" help:"Undo the whole landing that has this commit as its result or its source."`
-	Base    string   `xor:"extent" placeholder:"ID" help:"Undo all that came after this commit. The default is the first parent."`
+	Base    string   `xor:"extent" placeholder:"ID" help:"Undo all that came after this commit. The default is its parent; for a merge, the one that the branch moved from."`
 	Message string   `help:"The message of the new commit."`
 	Wait    bool     `help:"Land it once it has passed the required checks, as a branch that has some needs."`
 	Follow  bool     `short:"f" help:"Wait, and stay until it has landed. Fail if it is dropped."`

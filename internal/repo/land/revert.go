@@ -25,7 +25,7 @@ const revertOption = "reverts="
 // An Undo is what a revert takes out of its branch: the difference between Base and Commit.
 type Undo struct {
 	Commit git.ID
-	// Base defaults to the commit's first parent.
+	// Base defaults to the commit's parent. That of a merge is the one from which the branch moved to it.
 	Base git.ID
 	// Landing says that Commit is the result or the source of a landing, all of which is meant.
 	Landing bool
@@ -92,8 +92,10 @@ func (k *stack) ends(d *draft, u Undo) (undone, base commitAt, err error) {
 		err = k.requireAncestor(u.Base, u.Commit)
 	case len(undone.Parents) == 0:
 		return undone, base, nil
-	default:
+	case len(undone.Parents) == 1:
 		u.Base = undone.Parents[0]
+	default:
+		u.Base, err = k.mainline(undone)
 	}
 	if err == nil {
 		base, err = d.commit(u.Base)
@@ -117,22 +119,61 @@ func (k *stack) requireAncestor(base, commit git.ID) error {
 	return unlandable("the base %s is not in the history of %s", base, commit)
 }
 
-// findLanding returns the branch's values after and before the latest landing that has a commit as its result or its source.
-func (k *stack) findLanding(commit git.ID) (Undo, error) {
+// A move is one change of the branch's value. Source is zero unless a landing of one made it.
+type move struct {
+	from, to, source git.ID
+	isLanding        bool
+}
+
+// lastMove returns the branch's latest move that is wanted, within the retention window, or zero.
+func (k *stack) lastMove(wanted func(move) bool) (move, error) {
 	s := k.snapshot
 	q := history.Query{After: history.Oldest(s.State), Through: s.Position, Refs: history.NamesIn(history.Exactly(k.branch)), Backward: true}
 	for e, err := range history.Select(k.ctx, s.State, s.ReadFile, q) {
 		if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
-			return Undo{}, err
+			return move{}, err
 		}
-		i := slices.IndexFunc(e.Landed, func(l wal.Landed) bool { return l.New == commit || l.Source == commit })
-		switch {
-		case i < 0 || e.Updates[0].Name != k.branch:
-		case i == 0:
-			return Undo{Commit: e.Landed[i].New, Base: e.Updates[0].Old}, nil
-		default:
-			return Undo{Commit: e.Landed[i].New, Base: e.Landed[i-1].New}, nil
+		moves := movesOf(e, k.branch)
+		if i := slices.IndexFunc(moves, wanted); i >= 0 {
+			return moves[i], nil
 		}
+	}
+	return move{}, nil
+}
+
+// movesOf returns those that an event has made of a branch, in order.
+func movesOf(e wal.Event, branch string) (moves []move) {
+	i := slices.IndexFunc(e.Updates, func(u wal.Update) bool { return u.Name == branch })
+	if i < 0 {
+		return nil
+	}
+	from := e.Updates[i].Old
+	if i > 0 || len(e.Landed) == 0 { // Landings are on the first ref.
+		return []move{{from: from, to: e.Updates[i].New}}
+	}
+	for _, l := range e.Landed {
+		moves = append(moves, move{from: from, to: l.New, source: l.Source, isLanding: true})
+		from = l.New
+	}
+	return moves
+}
+
+// mainline returns the parent from which the branch moved to a merge. The order of the parents does not say:
+// after git pull and a fast-forward, the first is the change, and the second is the branch.
+func (k *stack) mainline(c commitAt) (git.ID, error) {
+	m, err := k.lastMove(func(m move) bool { return m.to == c.id && m.from != m.to })
+	if err != nil || slices.Contains(c.Parents, m.from) {
+		return m.from, err
+	}
+	return git.ID{}, unlandable("%s is a merge, and the log does not show that %s moved to it from one of its parents, such as %s or %s; "+
+		"name the parent to keep as the base, or revert the whole landing", c.id, shortName(k.branch), c.Parents[0], c.Parents[1])
+}
+
+// findLanding returns the branch's values after and before the latest landing that has a commit as its result or its source.
+func (k *stack) findLanding(commit git.ID) (Undo, error) {
+	m, err := k.lastMove(func(m move) bool { return m.isLanding && (m.to == commit || m.source == commit) })
+	if err != nil || m.isLanding {
+		return Undo{Commit: m.to, Base: m.from}, err
 	}
 	return Undo{}, unlandable("no landing on %s within the retention window has %s as its result or its source; name the commits before and after it",
 		shortName(k.branch), commit)

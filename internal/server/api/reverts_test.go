@@ -95,3 +95,54 @@ func TestRevertsOfLandings(t *testing.T) {
 	a.fails("protected", reverts, revertOf(tip.ID, ""))
 	equal(t, "main after the refusals", a.value("main"), tip.ID)
 }
+
+// The source has pulled main, so its first parent is the change, and its second is what others have landed.
+func TestRevertOfAMergeKeepsWhatTheBranchHad(t *testing.T) {
+	c, admins := start(t, 1)
+	a, remote := admins[0], c.Servers[0].Remote("acme/web")
+	a.create()
+	work := c.Clone(t, remote)
+	pulled := func(name string) (merge, before git.ID) {
+		work.Git("fetch", "-q", remote, "main")
+		work.Git("checkout", "-q", "--detach", "FETCH_HEAD")
+		work.Commit(map[string]string{name: "bad"})
+		before = a.commit("main", "beside "+name, "good").ID
+		work.Git("pull", "-q", "--no-rebase", "--no-edit", remote, "main")
+		return work.ID("HEAD"), before
+	}
+	tree := func(ref any) git.ID { return get[CommitAt](a, "%s/commits/%s", web, ref).Tree }
+	for name, ref := range map[string]string{"landed": "refs/for/main", "pushed": "refs/heads/main"} {
+		merge, before := pulled(name)
+		work.Git("push", "-q", remote, "HEAD:"+ref)
+		a.ok(reverts, revertOf(merge, ""))
+		equal(t, "main after the revert of what was "+name, tree("main"), tree(before))
+	}
+
+	merge, before := pulled("buried")
+	work.Commit(map[string]string{"later": "x"})
+	work.Git("push", "-q", remote, "HEAD:refs/for/main")
+	if said := a.fails("refused", reverts, revertOf(merge, "")).Message; !strings.Contains(said, before.String()) {
+		t.Errorf("the refusal of a merge that main never moved to says %q; want its parents", said)
+	}
+	a.ok(reverts, revertOf(merge, fmt.Sprintf(`, "base": "%s"`, before)))
+	work.Git("revert", "--no-edit", "-m2", merge.String())
+	equal(t, "main after a revert with a base", tree("main"), work.ID("HEAD^{tree}"))
+
+	// The branch was at neither parent.
+	pulled("twice")
+	work.Commit(map[string]string{"more": "x"})
+	side := a.commit("side", "side", "x")
+	work.Git("pull", "-q", "--no-rebase", "--no-edit", remote, "side")
+	work.Git("push", "-q", remote, "HEAD:refs/for/main")
+	equal(t, "the second parent", work.ID("HEAD^2"), side.ID)
+	a.fails("refused", reverts, revertOf(work.ID("HEAD"), ""))
+
+	merge, before = pulled("queued")
+	a.ok("PATCH "+web+"/settings", withQueue)
+	work.Git("push", "-q", "-o", "wait", remote, "HEAD:refs/for/main")
+	a.testUntilIdle()
+	equal(t, "what the queue has landed", a.value("main"), merge)
+	a.ok(reverts, revertOf(merge, `, "wait_for_checks": true`))
+	a.testUntilIdle()
+	equal(t, "main after the revert of what was queued", tree("main"), tree(before))
+}
