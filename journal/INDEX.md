@@ -211,7 +211,6 @@
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
-1. [Git drops folders from a sparse index if it may not fetch their trees](bugs/open/git-drops-folders-that-it-may-not-fetch.md)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
 1. [Dulwich cannot push a new ref to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
@@ -352,6 +351,7 @@
 1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/fixed/rollbacks-to-and-fro.md) (outside the model)
 1. [A second `--finish` succeeded without the LFS objects that the first had named](bugs/fixed/second-finish-hides-missing-lfs.md)
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
+1. [A sparse clone committed the other folders as deleted](bugs/fixed/sparse-clone-commits-deletions.md)
 1. [A squash dropped messages in silence](bugs/fixed/squash-drops-messages.md)
 1. [What a collection staged followed a pack that a seal had moved, and the repository was left damaged](bugs/fixed/stage-follows-a-moved-pack.md)
 1. [An address that leads now to one store and now to another is not always noticed](bugs/fixed/store-changes-and-changes-back.md) (outside the model)

@@ -29,7 +29,7 @@ func (*cloneCommand) Help() string {
 
 It hashes every object, checks that all that they name is there, refuses unsafe paths, and never writes through a link. If the download or the checkout fails, it removes what it has made. If a hook or a submodule fails, the clone stays. Two million objects take about 620 MiB of memory.
 
---sparse makes a partial clone. From Kedge, with --depth and Git 2.39 or later, it downloads only those folders. Otherwise it also downloads every tree, or everything if the server takes no filter.
+--sparse makes a partial clone. It downloads every tree, and only the files of those folders. If the server takes no filter, it downloads everything.
 
 It has Git write the files that need a filter, such as LFS, or a conversion of line endings. It leaves the whole clone to Git if the URL is not HTTP, the server lacks protocol v2, or a Git setting could change the result. --revision then needs Git 2.49.`
 }

@@ -55,9 +55,7 @@ func (j *job) clone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if j.filter, err = j.chooseFilter(ctx, r); err != nil {
-		return err
-	}
+	j.filter = j.chooseFilter(r)
 	g, inner := errgroup.WithContext(ctx)
 	g.Go(func() error { return j.configure(inner, p) })
 	if len(p.wants()) == 0 {

@@ -13,39 +13,28 @@ import (
 const noBlobs = "blob:none"
 
 // chooseFilter returns the one that brings least beyond a sparse checkout's folders.
-func (j *job) chooseFilter(ctx context.Context, r *remote) (string, error) {
+func (j *job) chooseFilter(r *remote) string {
 	if len(j.Sparse) == 0 {
-		return "", nil
+		return ""
 	}
 	if !r.supports("fetch", "filter") {
 		j.warn("the server makes no partial clones, so all files are downloaded")
-		return "", nil
+		return ""
 	}
-	// A whole history has all trees with either filter, and only blob:none gets deltas on them later.
+	// A whole history gets the same pack with either filter, and only blob:none gets deltas later.
 	filter := cone.Filter(j.Sparse)
 	if j.Depth == 0 || !r.supports("fetch", cone.Feature) || len(filter) > cone.MaxFilterBytes {
-		return noBlobs, nil
+		return noBlobs
 	}
-	// If an earlier Git fails to fetch a tree while it expands its index, it goes on without that folder, and may commit so.
-	version, err := j.git.output(ctx, nil, "version")
-	var major, minor int
-	if _, errScan := fmt.Sscanf(version, "git version %d.%d", &major, &minor); errScan != nil || major*1000+minor < 2039 {
-		return noBlobs, err
-	}
-	return filter, nil
+	return filter
 }
 
-func (j *job) leavesOutTrees() bool { return j.filter != "" && j.filter != noBlobs }
-
-// promised returns the types of the objects that the filter may leave out.
+// promised returns the types of the objects that the filter may leave out. A clone that lacked a tree could commit its folder as deleted.
 func (j *job) promised() []git.Type {
-	switch {
-	case j.leavesOutTrees():
-		return []git.Type{git.TypeBlob, git.TypeTree}
-	case j.filter != "":
-		return []git.Type{git.TypeBlob}
+	if j.filter == "" {
+		return nil
 	}
-	return nil
+	return []git.Type{git.TypeBlob}
 }
 
 // downloadMissing gets those files of the checkout that a filter has left out of the first pack.
@@ -53,9 +42,9 @@ func (j *job) downloadMissing(ctx context.Context, r *remote, first *indexpack.P
 	if j.filter == "" {
 		return nil
 	}
-	missing, err := tree.MissingBlobs(first)
-	if err != nil || len(missing) == 0 {
-		return err
+	missing := tree.MissingBlobs(first)
+	if len(missing) == 0 {
+		return nil
 	}
 	if err := r.endAnswer(); err != nil {
 		return err

@@ -7,8 +7,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"os"
-	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -127,48 +125,35 @@ func TestASparseCloneChecksThatAllHasCome(t *testing.T) {
 	swap := func(old, replacement string) func([]byte) []byte {
 		return func(request []byte) []byte { return bytes.Replace(request, line(old), line(replacement), 1) }
 	}
-	r.serveFilters(true, swap("filter "+cone.FilterPrefix+"a", "filter "+cone.FilterPrefix+"d"))
-	r.fails(o, `did not send the folder "/a/b"`)
 	r.serveFilters(true, swap("filter "+cone.FilterPrefix+"a", "filter tree:0"))
-	r.fails(o, `did not send the folder "/"`)
+	r.fails(o, "did not send object "+r.origin.ID("main^{tree}").String())
+	r.serveFilters(true, swap("filter "+cone.FilterPrefix+".", "filter tree:2")) // It lacks only what is outside the checkout.
+	r.fails(clone.Options{Depth: 1, Sparse: []string{"."}}, "did not send object")
 	r.serveFilters(false, swap("filter blob:none", "filter tree:2"))
 	r.fails(o, "did not send object")
 	r.serveFilters(false, swap("want "+r.origin.ID("main:a/file").String(), "want "+r.origin.ID("main:d/e/file").String()))
 	r.fails(o, "did not send object "+r.origin.ID("main:a/file").String())
 }
 
-// Git goes on without a folder whose tree it cannot read, unless it has tried and failed to fetch that.
 func TestASparseCloneThatHasLostItsRemoteDropsNoFolder(t *testing.T) {
 	t.Parallel()
-	r := newRig(t)
-	r.origin.Commit(map[string]string{"a/file": "1", "b/c/file": "2"})
-	r.serveFilters(true, asItIs)
-	dir, stderr, err := r.clone(t.Context(), clone.Options{Depth: 1, Sparse: []string{"a"}})
-	if err != nil {
-		t.Fatalf("%v: %s", err, stderr)
-	}
-	r.git(dir, "remote", "remove", "origin")
-	if out, err := r.try(dir, "sparse-checkout", "reapply", "--no-sparse-index"); err == nil {
-		t.Errorf("Git expanded its index with no remote: %s", out)
-	}
-	r.git(dir, "config", "remote.origin.url", r.url)
-	if files := r.git(dir, "ls-files", "b"); !strings.HasSuffix(files, "b/c/file\n") {
-		t.Errorf("the index has %q", files)
-	}
-}
-
-func TestAnEarlyGitGetsAllTrees(t *testing.T) {
-	program, err := exec.LookPath("git")
-	if err != nil {
-		t.Fatal(err)
-	}
-	r := newRig(t)
-	r.origin.Commit(map[string]string{"a/file": "1", "b/c/file": "2"})
-	r.serveFilters(true, asItIs)
-	r.write("bin/git", fmt.Sprintf("#!/bin/sh\n[ \"$1\" = version ] && exec echo git version 2.38.5\nexec %q \"$@\"\n", program))
-	t.Setenv("PATH", r.home+"/bin:"+os.Getenv("PATH"))
-	dir, stderr, err := r.clone(t.Context(), clone.Options{Depth: 1, Sparse: []string{"a"}})
-	if err != nil || r.git(dir, "config", "remote.origin.partialCloneFilter") != "blob:none\n" {
-		t.Errorf("want the filter blob:none: %v: %s", err, stderr)
+	for _, isKedge := range []bool{true, false} {
+		r := newRig(t)
+		r.origin.Commit(map[string]string{"a/file": "1", "b/c/file": "2"})
+		r.serveFilters(isKedge, asItIs)
+		dir, stderr, err := r.clone(t.Context(), clone.Options{Depth: 1, Sparse: []string{"a"}})
+		if err != nil {
+			t.Fatalf("%v: %s", err, stderr)
+		}
+		r.git(dir, "remote", "remove", "origin")
+		if out, err := r.try(dir, "sparse-checkout", "disable"); err == nil {
+			t.Errorf("Git checked out a file with no remote: %s", out)
+		}
+		if files := r.git(dir, "ls-files", "b"); !strings.HasSuffix(files, "b/c/file\n") {
+			t.Errorf("the index has %q", files)
+		}
+		if changes := r.git(dir, "status", "--porcelain"); changes != "" {
+			t.Errorf("the clone has changes: %s", changes)
+		}
 	}
 }

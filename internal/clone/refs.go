@@ -29,9 +29,7 @@ func (j *job) configure(ctx context.Context, p plan) error {
 		set("core.repositoryformatversion", "1")
 		set("remote."+j.origin+".promisor", "true")
 		set("remote."+j.origin+".partialclonefilter", j.filter)
-	}
-	if j.leavesOutTrees() {
-		// Unlike the remote's own settings, this outlasts git remote remove. Git then fails where it would drop unread folders from its index.
+		// Unlike the remote's own settings, this outlasts git remote remove. Git then stops before it tries to check out a file that it lacks.
 		set("extensions.partialclone", j.origin)
 	}
 	if j.NoTags {

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/clone"
-	"kedge.dev/kedge/internal/git/cone"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/git/hashtest"
 )
@@ -130,7 +129,7 @@ func (r *rig) stockClone(o clone.Options) string {
 		args = append(args, "--filter="+r.filter)
 	}
 	r.git(r.home, args...)
-	if strings.HasPrefix(r.filter, cone.FilterPrefix) {
+	if o.Sparse != nil && r.filter != "" {
 		r.git(dir, "config", "extensions.partialClone", "origin")
 	}
 	if o.Sparse != nil {

@@ -2,7 +2,7 @@
 
 Topic: around Git.
 
-2027-01-10.
+2027-01-10. The filter stands. The cut of trees, which most of this entry is about, [lost files and is deleted](../bugs/fixed/sparse-clone-commits-deletions.md): every client now gets what a writer gets here.
 
 ## The problem
 
@@ -22,7 +22,7 @@ Git names those in each request, even when it fetches one missing object. So the
 | question | chosen | what lost |
 |---|---|---|
 | Which trees a clone gets | The folders', those above, and the *rim*: the top tree of each folder beside them. | All trees, as Git's own filter: 21.4 MB in a prototype. No rim: 4.54 MB against 5.08, but Git then fetched each by itself, in 385 requests. |
-| Who gets the cut | Only a `read` token. Any other client gets the same files and all trees. That includes one with no token, since Git shows none to a public repository until it pushes. | Every client, as at first: an independent check had Git [commit the deletion of other folders](../bugs/open/git-drops-folders-that-it-may-not-fetch.md). A push after a fetch brought all trees anyway. `sparse.expectFilesOutsideOfPatterns`, by argument: it ends one way there, and hides edits outside the folders. |
+| Who gets the cut | Only a `read` token. Any other client gets the same files and all trees. That includes one with no token, since Git shows none to a public repository until it pushes. | Every client, as at first: an independent check had Git [commit the deletion of other folders](../bugs/fixed/sparse-clone-commits-deletions.md). A push after a fetch brought all trees anyway. `sparse.expectFilesOutsideOfPatterns`, by argument: it ends one way there, and hides edits outside the folders. |
 | What a missing tree brings | All trees of the client's shallow commits, if it is among them. | Only itself: in the prototype, `git ls-files` had made 1,371 requests when it was stopped. All trees of the snapshot pack, as was planned: that is of another commit, so a client on a branch would still ask for each folder that differs, and an old one has purged objects. Not built. |
 | Which trees a later fetch gets | All that changed. | Only the rim's. The first `git ls-files` after *each* fetch would then cost all trees again, since the server cannot tell that the client has them. Not built. |
 | Deepening | It is planned as a new clone. | The usual plan. A commit that ceases to be shallow would lack trees that are under no shallow commit. |
@@ -35,7 +35,7 @@ It deleted the client's own test of a path against the folders: package `cone` d
 
 ## Wrong guesses
 
-- That a failed fetch of a tree always stops Git. [It does not](../bugs/open/git-drops-folders-that-it-may-not-fetch.md), so `kedge clone` has two guards.
+- That a failed fetch of a tree always stops Git. [It does not](../bugs/fixed/sparse-clone-commits-deletions.md), so `kedge clone` has two guards.
 - That a push needs no other trees. In a shallow clone, Git walks the whole tree of each commit that both sides have, except the parent. So a push after a fetch brings all trees, once.
   Sending the earlier versions of changed trees would not help, since it walks their unchanged neighbours too.
 - That LFS would leave the index alone. Its `post-checkout` hook runs `git ls-files --others`, which brings all trees, with 3.3 and with 3.7.

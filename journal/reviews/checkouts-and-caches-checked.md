@@ -6,7 +6,7 @@ It used the real programs, with Git 2.39 and 2.56, on a busy machine, so it time
 
 ## Found
 
-- **[Git could commit the deletion of other folders](../bugs/open/git-drops-folders-that-it-may-not-fetch.md) after a command that seems only to read.** With `GIT_NO_LAZY_FETCH` and a stray folder outside the checkout,
+- **[Git could commit the deletion of other folders](../bugs/fixed/sparse-clone-commits-deletions.md) after a command that seems only to read.** With `GIT_NO_LAZY_FETCH` and a stray folder outside the checkout,
   Git 2.56's `diff`, `describe --dirty` and `update-index --refresh` each rewrote the index. The next `git commit -a` deleted 54 files. Fixed for any client that may push, which now gets all trees.
 - **A fetch from a second remote failed in a sparse clone,** for four branches of five, with both Gits. The same change fixed it. Both remain in a clone that a `read` token made.
 - **[`gc` always fails if the default branch's files outgrow the cache's disk.](../bugs/fixed/snapshot-pack-outgrows-the-disk.md)** Fixed since: the same trial then had no failed `gc`, push or `/readyz`.

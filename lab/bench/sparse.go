@@ -14,7 +14,7 @@ import (
 type sparses struct {
 	all  []gen.Sparse
 	zipf gen.Zipf
-	// token only reads, as a CI job's does. One that may push would be sent all trees.
+	// token only reads, as a CI job's does.
 	token string
 }
 

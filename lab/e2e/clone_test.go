@@ -58,10 +58,10 @@ func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
 	origin.Git("reset", "--hard", clean)
 	origin.Git("push", "--force", remote, "main")
 	administer(t, c, "repo", "purge", "acme/app", origin.Git("rev-parse", "HEAD@{1}:ops/deep/er/env"))
-	leaked.Git("ls-tree", "-r", "HEAD:lib")
-	leaked.Fails("not our ref", "ls-files")
-	if has(leaked, "HEAD@{1}:ops/deep") {
-		t.Error("a tree that led to the purged file was sent")
+	leaked.Git("cat-file", "-p", "HEAD:lib/deep/code")
+	leaked.Fails("not our ref", "cat-file", "-p", "HEAD:ops/deep/er/env")
+	if has(leaked, "HEAD@{1}:ops/deep/er/env") {
+		t.Error("the purged file was sent")
 	}
 
 	job, idle := clone(), clone()
@@ -72,7 +72,7 @@ func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
 	job.Git("push", "origin", "HEAD:refs/heads/job/1")
 	job.Git("fetch")
 	job.Git("checkout", "origin/main")
-	if has(job, "main:ops/deep") || has(job, "main:lib/deep/code") {
+	if has(job, "main:ops/deep/er/env") || has(job, "main:lib/deep/code") {
 		t.Error("the job has more than it needs")
 	}
 	job.Git("sparse-checkout", "add", "lib")
@@ -85,11 +85,11 @@ func TestSparseJobIsBoundByPurgesAndItsToken(t *testing.T) {
 	}
 
 	administer(t, c, "token", "revoke", token)
-	idle.Fails("could not fetch", "ls-files")
+	idle.Fails("could not fetch", "sparse-checkout", "add", "lib")
 }
 
-// Git drops from its index the folders whose trees it lacks and may not fetch, so whoever may push must have them all.
-func TestSparseCloneThatMayPushNeedsNoOtherTree(t *testing.T) {
+// Git drops from its index the folders whose trees it lacks and may not fetch, so every client must have them all.
+func TestSparseCloneNeedsNoOtherTree(t *testing.T) {
 	c := start(t, config{Servers: 1})
 	s := c.Servers[0]
 	remote := s.Remote("acme/app")
@@ -103,17 +103,26 @@ func TestSparseCloneThatMayPushNeedsNoOtherTree(t *testing.T) {
 		if strings.Contains(job.Git("cat-file", "--batch-all-objects", "--batch-check"), origin.Git("rev-parse", "main:ops/deep/er/env")) {
 			t.Error("the job has a file of another folder")
 		}
+		if !strings.Contains(job.Git("cat-file", "--batch-all-objects", "--batch-check"), origin.Git("rev-parse", "main:ops/deep/er")) {
+			t.Error("the job lacks a tree of another folder")
+		}
 		job.Env = append(job.Env, "GIT_NO_LAZY_FETCH=1")
+		job.Git("fsck", "--no-dangling")
 		job.Git("mv", "web/page", "web/renamed")
 		if staged := job.Git("diff", "--cached", "--name-only", "--no-renames"); staged != "web/page\nweb/renamed" {
 			t.Errorf("staged: %q", staged)
 		}
 		job.Git("fetch", remote, "topic") // As from a fork, this has no filter.
 	}
-	token := c.Mint(auth.Grant{Subject: "agent", Repos: []string{"acme/app"}, Access: auth.Write, RefPrefixes: []string{"refs/heads/agent/"}})
-	check(kedgeClone(t, c, "--depth=1", "--sparse=web", testcluster.WithToken(remote, token)))
+	for _, access := range []auth.Access{auth.Read, auth.Write} {
+		url := testcluster.WithToken(remote, c.Mint(auth.Grant{Subject: "agent", Repos: []string{"acme/app"}, Access: access}))
+		check(kedgeClone(t, c, "--depth=1", "--sparse=web", url))
+		stock := c.Clone(t, "--depth=1", "--no-checkout", "--filter=sparse:oid=folders=web", url)
+		stock.Git("sparse-checkout", "set", "--cone", "--sparse-index", "web")
+		stock.Git("checkout", "main")
+		check(stock)
+	}
 
-	// Git shows its token to a public repository only when it pushes.
 	administer(t, c, "repo", "set", "acme/app", "public_read=true")
 	check(kedgeClone(t, c, "--depth=1", "--sparse=web", s.URL+"/acme/app.git"))
 }

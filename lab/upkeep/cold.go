@@ -179,12 +179,6 @@ func (l *Loner) Clone(ctx context.Context, depth int, readRate float64, checked 
 func (l *Loner) Fetch(ctx context.Context, f gen.Fetch, readRate float64, checked bool) (Cost, error) {
 	remote := l.cluster.Remote(0, l.subject.Repository).View(gen.Main)
 	remote.ReadRate = readRate
-	if strings.HasPrefix(f.Filter, "sparse:") { // A client that may push would be sent all trees.
-		var err error
-		if remote.Token, err = l.cluster.ReadToken(ctx, false); err != nil {
-			return Cost{}, err
-		}
-	}
 	f.Want = l.subject.Model.Tip()
 	return l.measure(ctx, func() (int64, func() error, error) { return l.fetch(ctx, remote, gen.Main, f, checked) })
 }

@@ -212,29 +212,20 @@ func (t *Tree) listFolder(folder *item, objects *indexpack.Pack) error {
 	return nil
 }
 
-// MissingBlobs returns those of the checkout that a partial clone's pack has not brought, each once. It fails if that
-// lacks a tree which the index needs.
-func (t *Tree) MissingBlobs(objects *indexpack.Pack) (missing []git.ID, err error) {
+// MissingBlobs returns those of the checkout that a partial clone's pack, which has all trees, has not brought, each once.
+func (t *Tree) MissingBlobs(objects *indexpack.Pack) (missing []git.ID) {
 	if t.root == nil {
-		return nil, nil
+		return nil
 	}
-	lacking := t.unread
 	for level := []*item{t.root}; len(level) > 0; level = foldersIn(level) {
 		for _, folder := range level {
 			for i := range folder.children {
-				switch f := &folder.children[i]; {
-				case f.mode == git.ModeGitlink || objects.Type(f.id) != 0:
-				case f.mode == git.ModeTree:
-					lacking = append(lacking, f)
-				default:
+				if f := &folder.children[i]; f.mode.Type() == git.TypeBlob && objects.Type(f.id) == 0 {
 					missing = append(missing, f.id)
 				}
 			}
 		}
 	}
-	if len(lacking) > 0 {
-		return nil, fmt.Errorf("the server did not send the folder %q, which the clone needs", "/"+lacking[0].path)
-	}
 	slices.SortFunc(missing, git.ID.Compare)
-	return slices.Compact(missing), nil
+	return slices.Compact(missing)
 }

@@ -17,8 +17,8 @@ const (
 	FilterPrefix = "sparse:oid=folders="
 	// MaxFilterBytes bounds a filter's text, and so the size of its Cone.
 	MaxFilterBytes = 16 << 10
-	// Feature is what a server that takes the filter lists among those of protocol v2's fetch.
-	Feature = "folders"
+	// Feature is what a server lists among those of protocol v2's fetch if it takes the filter, and leaves out no tree.
+	Feature = "folder-files"
 )
 
 // A Cone is what a checkout has of one folder: all of it, or its files and some of its subfolders.

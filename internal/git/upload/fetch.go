@@ -317,7 +317,7 @@ func (f *fetch) sendPack() error {
 func (f *fetch) writePack() (err error) {
 	spec := packer.Spec{
 		Objects: f.objects, Graph: f.graph, Snapshot: f.repo.SnapshotPack, Segments: f.repo.Segments(), Made: f.made,
-		Span: f.span, Named: f.named, Filter: f.filter, AllTrees: f.MayPush,
+		Span: f.span, Named: f.named, Filter: f.filter,
 		Unshallow: f.boundary.Unshallow, Thin: f.thin, OffsetDeltas: f.offsetDeltas,
 	}
 	if f.includeTags {

@@ -31,7 +31,7 @@ func wideOrigin(t *testing.T, random *rand.Rand) (origin *gittest.Repo, edit fun
 	return origin, edit
 }
 
-// neededBy lists the objects of a commit that a sparse index of some folders needs, with the blobs that are under limit.
+// neededBy lists the objects of a commit that a sparse clone needs: every tree, and those blobs of some folders that are under limit.
 func neededBy(origin *gittest.Repo, rev string, folders []string, limit int) []string {
 	isChecked := func(dir string) bool {
 		return dir == "." || slices.ContainsFunc(folders, func(f string) bool {
@@ -43,7 +43,7 @@ func neededBy(origin *gittest.Repo, rev string, folders []string, limit int) []s
 		about, name, _ := strings.Cut(line, "\t")
 		fields, size := strings.Fields(about), 0
 		fmt.Sscan(fields[3], &size)
-		if fields[1] != "commit" && size < limit && isChecked(path.Dir(name)) {
+		if fields[1] == "tree" || (fields[1] == "blob" && size < limit && isChecked(path.Dir(name))) {
 			ids = append(ids, fields[2])
 		}
 	}
@@ -60,10 +60,10 @@ func (h *host) objectsFor(arguments ...string) []string {
 	return strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
 }
 
-func TestAShallowCloneGetsOnlyItsFoldersAndTheRim(t *testing.T) {
+func TestAShallowCloneGetsAllTreesAndOnlyItsFiles(t *testing.T) {
 	t.Parallel()
 	origin, edit := wideOrigin(t, rand.New(rand.NewPCG(1, 1)))
-	// One tree is on the rim, above a folder and inside one.
+	// One tree is beside the folders, above a folder and inside one.
 	origin.Commit(map[string]string{"same/x/y": "y", "same/z/y": "z", "a1/b1/same/x/y": "y", "a1/b1/same/z/y": "z", "odd, 5%: name/d/f": "odd"})
 	h := newHost(t, origin)
 	for _, derives := range []bool{false, true, false} { // no snapshot pack, a current one, and an old one
@@ -81,55 +81,6 @@ func TestAShallowCloneGetsOnlyItsFoldersAndTheRim(t *testing.T) {
 		got := h.objectsFor(want, "deepen 1", "filter combine:blob:limit=1000+"+cone.FilterPrefix+"a2/")
 		if needed := neededBy(origin, "main", []string{"a2"}, 1000); !slices.Equal(got, needed) {
 			t.Errorf("with a limit it got %d objects, and needs %d", len(got), len(needed))
-		}
-	}
-}
-
-func TestAClientThatMayPushGetsAllTreesAndOnlyItsFiles(t *testing.T) {
-	t.Parallel()
-	origin, edit := wideOrigin(t, rand.New(rand.NewPCG(5, 5)))
-	origin.Commit(map[string]string{"same/x/y": "y", "a0/same/x/y": "y", "a1/b1/same/x/y": "y"})
-	h := newHost(t, origin)
-	h.mayPush = true
-	for _, derives := range []bool{false, true, false} { // no snapshot pack, a current one, and an old one
-		edit(30)
-		h.publish()
-		if derives {
-			h.derive("main")
-		}
-		trees := strings.Fields(origin.Git("rev-list", "--objects", "--no-object-names", "--filter=blob:none", "main^{tree}"))
-		for _, folders := range [][]string{{"a1/b1"}, {"a0/b2/c1", "a3"}, {"."}} {
-			needed := slices.Compact(slices.Sorted(slices.Values(append(neededBy(origin, "main", folders, 1<<30), trees...))))
-			if got := h.objectsFor("want "+origin.Git("rev-parse", "main"), "deepen 1", "filter "+cone.Filter(folders)); !slices.Equal(got, needed) {
-				t.Errorf("%q got %d objects, and needs %d", folders, len(got), len(needed))
-			}
-		}
-	}
-}
-
-func TestATreeThatWasLeftOutBringsThoseOfTheShallowCommits(t *testing.T) {
-	t.Parallel()
-	origin, edit := wideOrigin(t, rand.New(rand.NewPCG(2, 2)))
-	edit(100)
-	edit(100)
-	origin.Commit(map[string]string{"later/d/f": "later"})
-	h := newHost(t, origin)
-	h.publish()
-	h.derive("main")
-	id := func(rev string) string { return origin.Git("rev-parse", rev) }
-	treesOf := func(revs ...string) []string {
-		return slices.Sorted(slices.Values(strings.Fields(origin.Git(append([]string{"rev-list", "--objects", "--no-object-names", "--filter=blob:none"}, revs...)...))))
-	}
-	for name, c := range map[string]struct{ want, filter, expected string }{
-		"one that was left out":         {"main~3:a1/b1", "blob:none", "main~3^{tree} main~1^{tree}"},
-		"one of no shallow commit":      {"main:later", "blob:none", "main:later"},
-		"a commit's, as tree:0 lacks":   {"main~3^{tree}", "blob:none", "main~3^{tree}"},
-		"one with the filter of folder": {"main~3:a1/b1", cone.FilterPrefix + "a0", "main~3:a1/b1"},
-	} {
-		unknown := strings.Repeat("1", len(id("main")))
-		got := h.objectsFor("want "+id(c.want), "shallow "+id("main~3"), "shallow "+id("main~1"), "shallow "+unknown, "filter "+c.filter)
-		if expected := treesOf(strings.Fields(c.expected)...); !slices.Equal(got, expected) {
-			t.Errorf("%s: got %d trees, want %d", name, len(got), len(expected))
 		}
 	}
 }
@@ -181,9 +132,9 @@ func (j *sparseJob) checkOut(fetches int64) {
 	}
 }
 
-func (j *sparseJob) listFiles(fetches int64) {
+func (j *sparseJob) listFiles() {
 	j.t.Helper()
-	if j.do(fetches, "ls-files --stage") != j.host.origin.Git("ls-files", "--stage") {
+	if j.do(0, "ls-files --stage") != j.host.origin.Git("ls-files", "--stage") {
 		j.t.Fatal("the index differs")
 	}
 }
@@ -197,26 +148,26 @@ func TestASparseJobFetchesLittle(t *testing.T) {
 				j.do(2, fetch)
 				j.checkOut(0)
 			}
-			j.listFiles(1)
+			j.listFiles()
 			next()
 			j.do(2, "fetch --depth=1")
 			j.checkOut(0)
-			j.listFiles(0)
+			j.listFiles()
 		},
 		"gets a folder from outside": func(j *sparseJob, next func()) {
 			j.host.origin.Git("mv", "a3/b0", "a1/b1/moved")
-			j.host.origin.Git("mv", "a2/b2", "onto-the-rim")
+			j.host.origin.Git("mv", "a2/b2", "beside")
 			next()
 			j.do(2, "fetch")
 			j.checkOut(0)
 		},
 		"adds a folder": func(j *sparseJob, next func()) {
-			j.do(2, "sparse-checkout add a2/b2")
+			j.do(1, "sparse-checkout add a2/b2")
 			j.folders = append(j.folders, "a2/b2")
 			next()
 			j.do(2, "fetch")
 			j.checkOut(1)
-			j.listFiles(0)
+			j.listFiles()
 		},
 		"changes its filter": func(j *sparseJob, next func()) {
 			j.folders = []string{"a3"}
@@ -229,12 +180,12 @@ func TestASparseJobFetchesLittle(t *testing.T) {
 		"deepens": func(j *sparseJob, next func()) {
 			j.do(2, "fetch --deepen=2")
 			j.do(0, "log -p -- a1/b1")
-			j.listFiles(1)
+			j.listFiles()
 			j.do(0, "log --raw --no-renames")
 		},
 		"gets all history": func(j *sparseJob, next func()) {
 			j.do(2, "fetch --unshallow")
-			j.listFiles(0)
+			j.listFiles()
 			j.do(0, "log --raw --no-renames")
 		},
 	} {
@@ -250,7 +201,6 @@ func TestASparseJobFetchesLittle(t *testing.T) {
 			j := newSparseJob(t, h, "2", 1, "a1/b1")
 			j.checkOut(0)
 			steps(j, func() { edit(40); h.publish() })
-			j.do(1, "ls-files") // Git's fsck expands the index, and fetches nothing for that.
 			j.do(0, "fsck --no-dangling")
 			checkNoDuplicates(t, j.Repo)
 		})
@@ -266,15 +216,12 @@ func TestTheFilterOfFoldersServesAnyDepthAndProtocol(t *testing.T) {
 	h := newHost(t, origin)
 	h.publish()
 	for _, c := range []struct {
-		version                string
-		depth                  int
-		forFiles, forListFiles int64
-	}{{"0", 1, 0, 1}, {"2", 3, 0, 1}, {"2", 0, 1, 0}, {"2", 50, 1, 0}} {
+		version  string
+		depth    int
+		forFiles int64
+	}{{"0", 1, 0}, {"2", 3, 0}, {"2", 0, 1}, {"2", 50, 1}} {
 		j := newSparseJob(t, h, c.version, c.depth, "a0", "a2/b1/c1")
 		j.checkOut(c.forFiles)
-		if c.version == "0" { // It takes two rounds.
-			c.forListFiles *= 2
-		}
-		j.listFiles(c.forListFiles)
+		j.listFiles()
 	}
 }

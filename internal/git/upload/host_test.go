@@ -83,8 +83,6 @@ type host struct {
 	stockURL string
 	server   *upload.Server
 	cache    upload.Cache
-	// mayPush is for the requests of ask and try.
-	mayPush bool
 
 	mu      sync.Mutex
 	current *snapshot

@@ -184,7 +184,8 @@ func TestFoldersFromLayers(t *testing.T) {
 
 // The wanted commit is later than the snapshot pack, so the trees above the folder are not in that. The small
 // tree has its tables in a few blocks, but in the large one each lookup of a young object takes another.
-func TestAFolderCostsTheSameInATreeTenTimesAsLarge(t *testing.T) {
+// Every clone needs the trees, so only the blocks beyond those of blob:none count.
+func TestAFoldersFilesCostTheSameInATreeTenTimesAsLarge(t *testing.T) {
 	t.Parallel()
 	blocksRead := func(width int) int {
 		origin, tree := gittest.New(t), gittest.Files{}
@@ -203,11 +204,13 @@ func TestAFolderCostsTheSameInATreeTenTimesAsLarge(t *testing.T) {
 		h.publish()
 		h.derive("main~1")
 		file := h.byBlocks()[0]
+		h.objectsFor("want "+origin.Git("rev-parse", "main"), "deepen 1", "filter blob:none")
+		forTrees := len(file.read)
 		got := h.objectsFor("want "+origin.Git("rev-parse", "main"), "deepen 1", "filter "+cone.Filter([]string{"a7/job"}))
 		if needed := neededBy(origin, "main", []string{"a7/job"}, 1<<30); !slices.Equal(got, needed) {
 			t.Errorf("got %d objects, and need %d", len(got), len(needed))
 		}
-		return len(file.read)
+		return len(file.read) - forTrees
 	}
 	if small, large := blocksRead(1), blocksRead(10); large > small+20 {
 		t.Errorf("the folder took %d blocks of a small tree, and %d of a large one", small, large)

@@ -56,7 +56,6 @@ func (h *host) try(ctx context.Context, repo *snapshot, version int, body []byte
 	if err != nil {
 		return nil, err
 	}
-	req.MayPush = h.mayPush
 	var out partBuffer
 	err = h.server.Serve(ctx, &out, repo, req, &h.cache)
 	return out.Bytes(), err

@@ -48,8 +48,6 @@ type Request struct {
 	// Prefixes limits CommandListRefs to names that start with one of them.
 	// It is nil if the client gave none, and has only "" if it gave too many to keep.
 	Prefixes []string
-	// MayPush is for the caller to set. A sparse checkout then gets all trees.
-	MayPush bool
 
 	version int
 	// uses has the hashes that the request names, or has ids of.

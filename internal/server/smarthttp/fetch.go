@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/git"
@@ -100,8 +99,6 @@ func (x *exchange) fetch() error {
 	}
 	phase.Of(x.ctx).Note(slog.String("command", command))
 	defer phase.Begin(x.ctx, doing).End()
-	// Git shows its token to a public repository only when it pushes.
-	request.MayPush = x.caller.Grant == nil || x.caller.Grant.Access >= auth.Write
 	x.caller.Warmup().Prefetch(request.Prefixes)
 	return x.serveFetch(request, func(s access.Confirmed) error {
 		x.caller.Warmup().Preload()

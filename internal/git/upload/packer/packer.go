@@ -48,8 +48,6 @@ type Spec struct {
 	// Tags, in order of Target, are sent if their targets are.
 	Tags   []Tag
 	Filter Filter
-	// AllTrees has the filter of folders leave out only blobs.
-	AllTrees bool
 	// Unshallow is those of the haves that cease to be shallow. The span then holds ancestors of what the client has.
 	Unshallow          []git.ID
 	Thin, OffsetDeltas bool

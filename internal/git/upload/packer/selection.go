@@ -110,16 +110,6 @@ func (s *selection) chooseBlobs(blobs []Named) (lacking []Named) {
 	return lacking
 }
 
-// chooseAlone is choose for a tree without what is under it. No later choose may reach that tree.
-func (s *selection) chooseAlone(id git.ID) bool {
-	number := s.find(id)
-	if number >= 0 {
-		k, i := s.locate(number)
-		s.chosen[k].Set(place(i))
-	}
-	return number >= 0
-}
-
 func (s *selection) chooseNumber(number int) {
 	k, i := s.locate(number)
 	if l := s.snapshot[k]; i >= l.trees {
