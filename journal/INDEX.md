@@ -318,6 +318,7 @@
 1. [A push was acknowledged without an LFS object, if an earlier push had brought its pointer](bugs/fixed/pointer-tracked-later.md)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/fixed/prune-through-the-active-view.md)
 1. [Below level 7, a purge of an erased name reaches strangers](bugs/fixed/purge-of-an-erased-name-reaches-strangers.md)
+1. [A purge erased a suspended owner's deleted fork](bugs/fixed/purge-reaches-a-suspended-owner.md)
 1. [A purge reached the forks of an unrelated repository of the name](bugs/fixed/purge-reaches-unrelated-forks.md)
 1. [A purge destroyed the clean commits before a secret](bugs/fixed/purge-takes-clean-history.md)
 1. [A push dropped the only good copy of a damaged record](bugs/fixed/push-drops-a-good-record.md)
@@ -592,6 +593,7 @@
 1. [A follower could put a secret into the copy after it had carried the purge](bugs/fixed/follower-upload-outlasts-a-purge.md)
 1. [A fork gave a name an object that it had banned](bugs/fixed/fork-brings-back-purged-object.md)
 1. [A writer's fork left its bans on a free name](bugs/fixed/fork-leaves-bans-on-a-name.md)
+1. [A copy of a suspended owner's repository appeared after the suspension was confirmed](bugs/fixed/fork-outlives-a-confirmed-suspension.md)
 1. [A restore during a fork removed the key that says how far the fork sees](bugs/fixed/forked-key-removed.md)
 1. [`kedge repo gc` succeeded, and kept garbage that a push or a rival had saved meanwhile](bugs/fixed/gc-outrun-by-a-push.md)
 1. [`kedge repo gc` succeeded, and kept what a deleted repository should have lost](bugs/fixed/gc-silent-about-deleted.md)
@@ -611,12 +613,14 @@
 1. [Owners' hooks, cancellations and limits took no position](bugs/fixed/late-command-undoes-newer-change.md)
 1. [A late undelete, fork or creation brought back a repository that had been deleted](bugs/fixed/late-creations.md)
 1. [A late fork took the next repository of its parent's name](bugs/fixed/late-fork-takes-the-successor.md)
+1. [A late resumption ended a cluster's first suspension](bugs/fixed/late-resume-ends-the-first-suspension.md)
 1. [At level 8, a deleted repository's LFS uploads reached its successor](bugs/fixed/level-8-gave-stale-uploads-away.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/fixed/lfs-push-outlives-repository.md)
 1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)
 1. [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bugs/fixed/merge-hides-forks-garbage.md)
 1. [`kedge token` printed a token for every repository when it was asked for a narrow one](bugs/fixed/mint-wider-than-asked.md)
+1. [A move to another cluster lifted a suspension](bugs/fixed/mirror-lifts-a-suspension.md)
 1. [A mirror of some refs sent a history to a stranger, and took its own source for one](bugs/fixed/mirror-misjudges-a-stranger.md)
 1. [The mirror's push option lifted the protections of refs that it did not cover](bugs/fixed/mirror-option-lifts-other-protections.md)
 1. [A mirror published private history that had expired at its source](bugs/fixed/mirror-publishes-a-shed-history.md)
@@ -671,6 +675,7 @@
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)
+1. [A suspended tenant could delete its owner's webhooks](bugs/fixed/suspended-tenant-deletes-its-hooks.md)
 1. [An undelete gives a name an object that it bans](bugs/fixed/undelete-brings-back-purged-object.md)
 1. [An LFS object that was uploaded to a free name went to whoever created it](bugs/fixed/upload-to-a-free-name.md)
 1. [A waiting landing brought back what a force-push had removed](bugs/fixed/waiting-landing-undoes-force-push.md)
@@ -944,6 +949,7 @@
 1. [Receivers' records kept every other entry out of the log](bugs/fixed/stored-records-take-the-whole-tail.md)
 1. [A request failed with its check of `cluster/id`, though later checks had passed](bugs/fixed/stuck-check-of-the-store.md)
 1. [A token whose subject has `<` could not commit or land](bugs/fixed/subject-is-no-name.md)
+1. [An administrator could not clone a suspended owner's public repository](bugs/fixed/suspension-shuts-out-the-administrator.md)
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)

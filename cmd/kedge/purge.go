@@ -64,7 +64,7 @@ func (e unreached) Error() string {
 		lines = append(lines, u.Repo+": "+u.Reason)
 	}
 	if e.Hidden > 0 {
-		lines = append(lines, fmt.Sprintf("%d related repositories are outside this token; purge with a token for all repositories", e.Hidden))
+		lines = append(lines, fmt.Sprintf("%d related repositories are outside this token, or their owner is suspended; purge with a token for all repositories", e.Hidden))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -215,6 +215,11 @@ func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Conte
 	m.sender.done = Imported{}
 	m.firstSeen = nil
 	began := time.Now()
+	if m.Other != nil && !m.Push && !m.ofMany {
+		if err := m.sender.remote.carrySuspension(ctx, m.from.kedge, m.Repo, m.Progress); err != nil {
+			return m.done, err
+		}
+	}
 	err := retry(ctx, m.Progress, func() int { return m.sender.done.Pushes + m.done.LFSObjects }, func(ctx context.Context) error {
 		if k, toKedge := m.to.(*kedgeTarget); toKedge && force && m.firstSeen == nil { // A cut-over may hold the cache.
 			if err := k.describe(ctx); err != nil {

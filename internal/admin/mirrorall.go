@@ -191,9 +191,17 @@ func (a *Mirrors) mirror(repo wal.Repo) (*Mirror, error) {
 
 func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error)) (count int, err error) {
 	began := time.Now()
+	var (
+		owner   string
+		carried func() error
+	)
 	err = a.each(ctx, a.options.Other, func(listed browse.Listed) error {
 		count++
 		one := a.begin(listed, began)
+		if listed.Name.Owner() != owner { // A suspension moves no repository's log, so each listing asks.
+			owner, carried = listed.Name.Owner(), a.carrySuspension(ctx, listed.Name)
+		}
+		carried := carried
 		if one == nil {
 			return nil
 		}
@@ -204,7 +212,10 @@ func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error
 		m.memory = &one.memory
 		m.caughtUp = one.caughtUp
 		a.passes.Go(func() error {
-			done, err := pass(m)
+			done, err := Mirrored{Repo: listed.Name}, carried()
+			if err == nil {
+				done, err = pass(m)
+			}
 			if !m.finishing && m.from.described.Name != "" && m.from.described.Bytes < minCachedBytes && !errors.Is(err, ErrMirrorEnded) {
 				_ = m.dropCache(ctx) // It only takes room.
 			}
@@ -218,6 +229,23 @@ func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error
 		a.listed = began
 	}
 	return count, err
+}
+
+// carrySuspension begins that for a repository's owner, and returns what waits for it.
+func (a *Mirrors) carrySuspension(ctx context.Context, repo wal.Repo) func() error {
+	carried := sync.OnceValue(func() error {
+		return a.watchdog.guard(a.remote).carrySuspension(ctx, a.watchdog.guard(a.options.Other), repo, a.options.Progress)
+	})
+	a.passes.Go(func() error {
+		if err := carried(); err != nil {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.seen[repo].copied = 0 // Its next pass takes the report back.
+			a.report(Mirrored{Repo: repo}, false, err)
+		}
+		return nil
+	})
+	return carried
 }
 
 // begin returns nil if the repository needs no pass now.

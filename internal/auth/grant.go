@@ -74,8 +74,10 @@ type Grant struct {
 	ChargedTo string
 	// Issued is the iat of the token, or of the first that it was narrowed from. It is zero if that has none.
 	Issued int64
-	// Owner is no part of a token. Unless it is empty, it is the owner of the repository that a request uses, whose suspension stops the request.
-	Owner string
+	// Owner and OtherOwners are no part of a token. They tell a server that acts for another's request whose suspension stops it.
+	// The first is that of the request's repository, and is empty if no suspension does.
+	Owner       string
+	OtherOwners []string `cbor:",omitempty"`
 
 	// ancestor, unless empty, is the issuer's token that this is, or was narrowed from.
 	ancestor string

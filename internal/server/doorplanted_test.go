@@ -15,7 +15,7 @@ var plantedAtTheDoor = []struct {
 	edits       []gotool.Edit
 }{
 	{"token checked only on arrival", "git-upload-pack$/revoked", []gotool.Edit{{
-		File: "internal/repo/access/door.go", Old: "if d.token == nil {\n\t\treturn d.visit.check(ctx)", New: "if true {\nreturn nil",
+		File: "internal/repo/access/door.go", Old: "if d.uploading {", New: "if true {\nreturn nil\n} else if d.uploading {",
 	}}},
 	{"a wait for a turn follows the checks", "^POST.*commits$/revoked", []gotool.Edit{{
 		File: "internal/propose/verdict.go", Old: "cost.Of(ctx).Pause()", New: "_ = cost.Check(ctx)\ncost.Of(ctx).Pause()",

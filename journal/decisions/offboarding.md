@@ -18,7 +18,7 @@ None of these was built. The list already has confirmation, copies, a file on ea
 
 An owner's number is a time, so that a change which a rollback has lost sorts before a later one. A time alone lets a late resumption from a fast clock undo a newer suspension. So each change also creates a ref that is named for the number it replaces, and only one of two can.
 
-**How a suspension reaches everything.** A request's copy of its grant names the owner whose repository it uses. Whatever checks a grant then stops for a suspension too: the door, changes in flight, another server's stacker, a relayed purge. Only callers with no token needed a path of their own.
+**How a suspension reaches everything.** A request visits each owner whose names it uses, through one function of the gate. The door, changes in flight, long work and the answer then check all its visits. For another server's stacker, or a relayed purge, they travel in a copy of the grant. At first only the owner in the URL was checked, which [a purge](../bugs/fixed/purge-reaches-a-suspended-owner.md) and [a fork](../bugs/fixed/fork-outlives-a-confirmed-suspension.md) got past.
 
 **What others pay.** No call to the store, and no allocation, which a test asserts: each server remembers up to 16,384 answers until the list changes. There is one exception. A reader of a public repository with no token now needs the list, as any token does. So a server that has had no request for 30 s first reads one index.
 

@@ -30,6 +30,8 @@ import (
 type Request struct {
 	// Token is empty if the client gave none.
 	Token string
+	// Unprompted says that a client which has a token sends it at once. Git waits until it is asked.
+	Unprompted bool
 	// OnlyReads says that the request has arrived whole, and changes nothing. It is bound to a repository by its first snapshot.
 	// Any other is bound to the one that has the name when it arrives, by a read of the index that runs beside it.
 	OnlyReads bool
@@ -124,13 +126,25 @@ func (g *Gate) Identify(ctx context.Context, token string) (*auth.Grant, error) 
 	return grant, nil
 }
 
-// Recheck fails if a token that was identified has since expired, been revoked or lost its key. It is
-// for requests that concern no repository. A [Caller] does it by itself.
+// Recheck fails if a token that was identified has since expired, been revoked or lost its key, or an owner that the request
+// has visited is suspended. It is for requests that concern no repository. A [Caller] does it by itself.
 func (g *Gate) Recheck(ctx context.Context, grant *auth.Grant) error {
+	return g.recheck(ctx, grant, AnswerOf(ctx))
+}
+
+func (g *Gate) recheck(ctx context.Context, grant *auth.Grant, a *Answer) error {
 	if grant != nil && !g.Keys.Now().Before(grant.Expires) {
 		return &Denial{Cause: Unauthenticated, Reason: auth.ErrExpired.Error()}
 	}
-	return g.checkRevoked(ctx, grant)
+	return g.checkRequest(ctx, grant, a)
+}
+
+// checkRequest judges all that can end a request but its token's expiry.
+func (g *Gate) checkRequest(ctx context.Context, grant *auth.Grant, a *Answer) error {
+	if err := g.checkRevoked(ctx, grant); err != nil {
+		return err
+	}
+	return a.checkVisits(ctx)
 }
 
 var errUnknownSigner = errors.New("another server took its token, and this one has yet to be given the key that signed it")
@@ -146,7 +160,7 @@ func (g *Gate) Ended(ctx context.Context, grant *auth.Grant, signers []auth.Sign
 			undecided = errUnknownSigner // Expiry or revocation ends it, whoever signed it.
 		}
 	}
-	err := g.Recheck(ctx, grant)
+	err := g.recheck(ctx, grant, nil)
 	if denial, ok := errors.AsType[*Denial](err); ok {
 		return denial.Reason, nil
 	}
@@ -187,7 +201,7 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 		err = c.door.admitIfPublic(ctx)
 	}
 	if err == nil {
-		err = c.door.enter(ctx)
+		err = c.door.enter(ctx, r)
 	}
 	if denial == nil {
 		c.Grant = c.door.token

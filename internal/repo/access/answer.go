@@ -70,8 +70,8 @@ func (a *Answer) check(ctx context.Context) error {
 		if admitted := a.admitted.Load(); admitted != nil {
 			err = admitted.gate.checkRevoked(ctx, admitted.grant)
 		}
-		for v := a.visits.Load(); v != nil && err == nil; v = v.earlier {
-			err = v.check(ctx)
+		if err == nil {
+			err = a.checkVisits(ctx)
 		}
 		if !errors.Is(err, replica.ErrUnconfirmed) {
 			return err

@@ -23,8 +23,8 @@ type door struct {
 	replica *propose.Proposer
 	// token is nil if the request has none. It need not give access to this repository.
 	token *auth.Grant
-	// visit is zero if no suspension binds the request.
-	visit visit
+	// answer has the request's visits. It is nil for the server's own door.
+	answer *Answer
 	// unlessPublic is nil if the token gives access. Otherwise it is the answer
 	// to a request for a repository that is not public.
 	unlessPublic error
@@ -48,12 +48,10 @@ type door struct {
 }
 
 func (d *door) checkToken(ctx context.Context) error {
-	if d.token == nil {
-		return d.visit.check(ctx)
-	} else if d.uploading {
-		return d.gate.checkRevoked(ctx, d.token)
+	if d.uploading {
+		return d.gate.checkRequest(ctx, d.token, d.answer)
 	}
-	return d.gate.Recheck(ctx, d.token)
+	return d.gate.recheck(ctx, d.token, d.answer)
 }
 
 func (d *door) checkPublic(s *replica.Snapshot) error {

@@ -37,6 +37,8 @@ type InFlight struct {
 // A flight is one change.
 type flight struct {
 	grants []*auth.Grant
+	// answer has its request's visits, to which long work may add.
+	answer *Answer
 	// returned is closed once the change has, and undecided is then final.
 	returned  chan struct{}
 	mu        sync.Mutex
@@ -48,7 +50,7 @@ func (f *InFlight) Send(ctx context.Context, change func(context.Context) error,
 	if f == nil || slices.Contains(grants, nil) {
 		return change(ctx)
 	}
-	c := &flight{grants: grants, returned: make(chan struct{})}
+	c := &flight{grants: grants, answer: AnswerOf(ctx), returned: make(chan struct{})}
 	f.flights.Store(c, nil)
 	defer func() {
 		close(c.returned)
@@ -112,17 +114,19 @@ func (f *InFlight) settleLater(c *flight) {
 	})
 }
 
-// Await returns nil once no change can still apply whose grant fails a check.
+// Await returns nil once no change can still apply whose grant fails a check, or whose request has visited a suspended owner.
 func (f *InFlight) Await(ctx context.Context, check func(context.Context, *auth.Grant) error) error {
-	return f.endAll(ctx, func(grant *auth.Grant) bool { return check(ctx, grant) != nil })
+	return f.endAll(ctx, func(c *flight) bool {
+		return c.answer.checkVisits(ctx) != nil || slices.ContainsFunc(c.grants, func(g *auth.Grant) bool { return check(ctx, g) != nil })
+	})
 }
 
-func (f *InFlight) endAll(ctx context.Context, chosen func(*auth.Grant) bool) error {
+func (f *InFlight) endAll(ctx context.Context, chosen func(*flight) bool) error {
 	const maxAtOnce = 64
 	var ending errgroup.Group
 	ending.SetLimit(maxAtOnce)
 	for key := range f.flights.Range {
-		if c := key.(*flight); slices.ContainsFunc(c.grants, chosen) {
+		if c := key.(*flight); chosen(c) {
 			ending.Go(func() error { return f.end(ctx, c) })
 		}
 	}
@@ -138,14 +142,15 @@ func (f *InFlight) Close(ctx context.Context) error {
 	}
 	f.mu.Unlock()
 	f.settling.Wait()
-	return f.endAll(ctx, func(*auth.Grant) bool { return true })
+	return f.endAll(ctx, func(*flight) bool { return true })
 }
 
 // UntilRevoked runs long work that a token has asked for, such as a purge. It ends the work if the token is revoked,
-// or loses its key, and then returns that [*Denial]. A revocation waits for that.
+// or loses its key, or a visited owner is suspended, and then returns that [*Denial]. A revocation waits for that.
 func (g *Gate) UntilRevoked(ctx context.Context, grant *auth.Grant, work func(context.Context) error) error {
 	return g.InFlight.Send(ctx, func(ctx context.Context) error {
-		if err := g.checkRevoked(ctx, grant); err != nil {
+		answer := AnswerOf(ctx)
+		if err := g.checkRequest(ctx, grant, answer); err != nil {
 			return err
 		}
 		// The checks are not the work's, and so take none of its turns.
@@ -156,7 +161,7 @@ func (g *Gate) UntilRevoked(ctx context.Context, grant *auth.Grant, work func(co
 		watcher.Go(func() error {
 			for clock.Sleep(watching, recheckGap) {
 				// If the list cannot be read, this server confirms no revocation, and the work waits for the store too.
-				if denial, ok := errors.AsType[*Denial](g.checkRevoked(watching, grant)); ok {
+				if denial, ok := errors.AsType[*Denial](g.checkRequest(watching, grant, answer)); ok {
 					stop()
 					return denial
 				}

@@ -34,7 +34,7 @@ func (c *Caller) Land(ctx context.Context, r land.Request) (land.Result, error) 
 		return land.Result{}, c.copies().unlessCopiedPromptly(ctx, c.copies().sendingOfLanding(r), err)
 	}
 	r = c.bound(r)
-	r.Grant, r.Administers = c.Grant, c.administers()
+	r.Grant, r.Administers = c.GrantToSend(), c.administers()
 	r.Accounts = AccountsOf(c.Grant)
 	var result land.Result
 	err = c.copies().checkAmbiguousLanding(ctx, r)

@@ -71,6 +71,8 @@ type PurgeRequest struct {
 	ForgetDeleted bool
 	// Repos is the patterns of a token. Other repositories are neither changed nor named.
 	Repos []string
+	// MayTouch, unless nil, is asked about each name that those match. One that it refuses is treated as the others are.
+	MayTouch func(wal.Repo) bool `json:"-"`
 }
 
 // A PurgeReport says what [Service.Purge] did.
@@ -215,7 +217,8 @@ func (f *family) meet(name wal.Repo) *relative {
 }
 
 func (f *family) covers(repo wal.Repo) bool {
-	return slices.ContainsFunc(f.request.Repos, func(pattern string) bool { return wal.Matches(pattern, string(repo)) })
+	matches := slices.ContainsFunc(f.request.Repos, func(pattern string) bool { return wal.Matches(pattern, string(repo)) })
+	return matches && (f.request.MayTouch == nil || f.request.MayTouch(repo))
 }
 
 // A chore is one step of a purge, on one repository.

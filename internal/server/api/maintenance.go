@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/repo/verify"
@@ -62,7 +63,7 @@ func collect(x *exchange, c collection) error {
 	if err := requireLog(x); err != nil {
 		return err
 	}
-	c.Lineage, c.Subject, c.Issued, c.Owner = x.grant.Lineage(), x.grant.Subject, x.grant.Issued, x.grant.Owner
+	c.Lineage, c.Subject, c.Issued, c.Owner = x.grant.Lineage(), x.grant.Subject, x.grant.Issued, x.caller.GrantToSend().Owner
 	if relayed, err := relayToPrimary(x, c); relayed {
 		return err
 	}
@@ -81,6 +82,15 @@ type collection struct {
 	Lineage        []string
 	Subject, Owner string
 	Issued         int64
+}
+
+// grant gives no access. It is nil if the peer has named no token.
+func (c collection) grant() *auth.Grant {
+	last := len(c.Lineage) - 1
+	if last < 0 {
+		return nil
+	}
+	return &auth.Grant{ID: c.Lineage[last], Parents: c.Lineage[:last], Subject: c.Subject, Issued: c.Issued, Owner: c.Owner}
 }
 
 func (c collection) call() string {
@@ -117,12 +127,10 @@ func (h *Handler) collectForPeer(ctx context.Context, from cluster.Member, body 
 	} else if elsewhere {
 		return nil // A peer that gets no answer collects by itself.
 	}
-	ctx = h.AsUpkeep(ctx)
+	ctx, _ = access.WithAnswer(h.AsUpkeep(ctx))
 	defer cost.Of(ctx).Pause()
 	x := &exchange{Handler: h, ctx: ctx, r: &http.Request{Pattern: c.call(), URL: &url.URL{Path: string(c.Repo)}}}
-	if last := len(c.Lineage) - 1; last >= 0 {
-		x.grant = &auth.Grant{ID: c.Lineage[last], Parents: c.Lineage[:last], Subject: c.Subject, Issued: c.Issued, Owner: c.Owner}
-	}
+	x.grant = c.grant()
 	work := func(ctx context.Context, progress func(string)) (any, error) {
 		report, err := h.collector(c)(ctx, progress)
 		if errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, replica.ErrUnconfirmed) || errors.Is(err, replica.ErrUnknown) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -44,7 +45,12 @@ func purgeObjects(x *exchange) error {
 }
 
 func (h *Handler) purge(ctx context.Context, c collection, progress func(string)) (maintain.PurgeReport, error) {
-	report, err := h.Maintain.Purge(ctx, c.Repo, *c.Purge, progress)
+	request, doubt := *c.Purge, func() error { return nil }
+	if c.Owner != "" {
+		request.MayTouch, doubt = h.Gate.Visitor(ctx, c.grant())
+	}
+	report, err := h.Maintain.Purge(ctx, c.Repo, request, progress)
+	err = cmp.Or(err, doubt())
 	for cause, code := range map[error]string{maintain.ErrInUse: "in_use", maintain.ErrFormatLevel: "format_level", maintain.ErrTooManyBans: "full"} {
 		if errors.Is(err, cause) {
 			return report, &Error{Status: http.StatusConflict, Code: code, Message: err.Error()}

@@ -172,6 +172,7 @@ func (x *exchange) admit(route route) (err error) {
 		return problem(http.StatusForbidden, "changes from another site's page are refused")
 	}
 	x.asked = reply.RequestOf(x.r)
+	x.asked.Unprompted = true
 	if route.path == repoPath+"/refs" && route.need == write {
 		x.asked.MayDelete = true
 	}

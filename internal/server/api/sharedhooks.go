@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -58,7 +59,7 @@ func ownSharedHooks(x *exchange) ([]SharedHook, error) {
 }
 
 func share(x *exchange, since wal.Position, change wal.ShareHook, status int, answer SharedHook) error {
-	if err := hangup.Check(x.ctx); err != nil {
+	if err := cmp.Or(x.Gate.Visit(x.ctx, x.grant, strings.TrimSuffix(answer.Repos, "/*")), hangup.Check(x.ctx)); err != nil {
 		return err
 	}
 	var verdict wal.Verdict
@@ -102,9 +103,6 @@ func createSharedHook(x *exchange) error {
 	}
 	if !x.grant.Administers(request.Repos) {
 		return problem(http.StatusForbidden, "this needs admin access to all of %s, and all refs", request.Repos)
-	}
-	if err := x.Gate.CheckOwner(x.ctx, x.grant, owner); err != nil {
-		return err
 	}
 	hook, err := request.check()
 	if err != nil {

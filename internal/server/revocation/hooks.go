@@ -25,7 +25,7 @@ func (l *List) SharedHooks(ctx context.Context, maxAge time.Duration) ([]wal.Sha
 	return l.cached.snapshot.Shared, nil
 }
 
-// Position returns one for [List.Share]. Hooks that are read afterwards are at least as new. No hook is added at position 1.
+// Position returns one for [List.Share] or [List.Suspend]. What is read afterwards is at least as new. Neither logs at position 1.
 func (l *List) Position(ctx context.Context) (wal.Position, error) {
 	c := l.config.Replicas.Open(logRepo)
 	defer c.Close()
@@ -44,11 +44,8 @@ func (l *List) Share(ctx context.Context, actor string, since wal.Position, chan
 		return verdict, 0, err
 	}
 	err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) (err error) {
-		if s.Life != wal.Alive {
-			if _, err := c.Propose(ctx, s.State, wal.Entry{Actor: actor, Create: &wal.Create{}}); err != nil {
-				return err
-			}
-			return replica.ErrOvertaken
+		if err := begin(ctx, c, s, actor); err != nil {
+			return err
 		}
 		verdict, err = c.Propose(ctx, s.State, wal.Entry{Actor: actor, Request: wal.Request{Since: &since}, ShareHook: &change})
 		return err

@@ -128,7 +128,7 @@ func (l *List) Close() {
 }
 
 // Check fails with an [*access.Denial] if a token, one that it was narrowed from or its subject is revoked,
-// or its [auth.Grant.Owner] is suspended. It fails with another error if that cannot be told.
+// or an owner that it names is suspended. It fails with another error if that cannot be told.
 func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	if l.recent.revokes(grant) {
 		return errRevoked
@@ -151,6 +151,11 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 	}
 	if err == nil && grant.Owner != "" {
 		err = l.CheckOwner(ctx, grant.Owner)
+	}
+	for _, owner := range grant.OtherOwners {
+		if err == nil {
+			err = l.CheckOwner(ctx, owner)
+		}
 	}
 	return err
 }

@@ -91,6 +91,15 @@ func (l *List) record(ctx context.Context, actor string, k key, draft draft) (Re
 	return Result{position, unheard}, nil
 }
 
+// begin fails unless the list exists. It then makes the list, so that nothing else is logged at position 1, and has the caller try again.
+func begin(ctx context.Context, c *propose.Proposer, s *replica.Snapshot, actor string) error {
+	if s.Life == wal.Alive {
+		return nil
+	}
+	_, err := c.Propose(ctx, s.State, wal.Entry{Actor: actor, Create: &wal.Create{}})
+	return cmp.Or(err, replica.ErrOvertaken)
+}
+
 // change pushes the updates that plan finds, if any, and plans again if it is overtaken.
 func change(ctx context.Context, c *propose.Proposer, actor string, plan func(*wal.State) ([]wal.Update, error)) (position wal.Position, err error) {
 	var objects compose.Pack
@@ -101,6 +110,9 @@ func change(ctx context.Context, c *propose.Proposer, actor string, plan func(*w
 		position = s.Position
 		updates, err := plan(s.State)
 		if err == nil && len(updates) > 0 {
+			if err := begin(ctx, c, s, actor); err != nil {
+				return err
+			}
 			position, err = push.Do(ctx, c, push.Request{Actor: actor, Updates: updates, Pack: bytes.NewReader(objects.Bytes())})
 		}
 		if _, refused := errors.AsType[*push.Refusal](err); refused {

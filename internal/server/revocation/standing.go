@@ -104,9 +104,14 @@ func (l *List) CheckOwner(ctx context.Context, owner string) error {
 	}
 	s, err := l.standingOf(ctx, party{owner: owner})
 	if s.suspends() {
-		return &access.Denial{Cause: access.Forbidden, Reason: "the owner " + owner + " is suspended"}
+		return SuspensionOf(owner)
 	}
 	return err
+}
+
+// SuspensionOf returns the answer to those whom it shuts out.
+func SuspensionOf(owner string) *access.Denial {
+	return &access.Denial{Cause: access.Forbidden, Reason: "the owner " + owner + " is suspended"}
 }
 
 // RevokeSubject revokes the tokens of a subject that were issued by a time, or do not say when, and tells every server.
