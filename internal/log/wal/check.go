@@ -53,6 +53,8 @@ type Check struct {
 	// Version orders the reports, as it does the changes of a ref.
 	Version    uint64 `cbor:"7,keyasint,omitempty"`
 	UnixMillis int64  `cbor:"8,keyasint,omitempty"`
+	// FollowsFailure, from format 10 on, marks a pending check whose actor's last result was a failure.
+	FollowsFailure bool `cbor:"9,keyasint,omitempty"`
 }
 
 // A RequiredCheck is one that a [Protection] asks for.
@@ -104,6 +106,15 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 			}
 		}
 	}
+	stored.FollowsFailure = false
+	if e.Format >= Format10 && c.State == CheckPending {
+		for last, err := range s.Checks().under(stored.key()) {
+			if err != nil {
+				return Verdict{}, err
+			}
+			stored.FollowsFailure = last.hasFailed()
+		}
+	}
 	s.setRow(stored.key(), stored)
 	s.Gate.Reports.Count++
 	if s.Gate.Reports.Count >= KeptReports {
@@ -132,6 +143,24 @@ func (c Checks) JudgeReport(report Check, decided Position) (_ Code, original Po
 		}
 	}
 	return Accepted, original, nil
+}
+
+func (c *Check) hasFailed() bool { return c.State == CheckFailure || c.FollowsFailure }
+
+// OverrulesFailure reports whether a report is a success that would take the place of a failure, which may be the newer word.
+func (c Checks) OverrulesFailure(report Check) (bool, error) {
+	if report.State != CheckSuccess {
+		return false, nil
+	}
+	for other, err := range c.under(namedChecksKey(report.Commit, report.Name)) {
+		if err != nil {
+			return false, err
+		}
+		if other.hasFailed() && (other.Actor == report.Actor || c.state.Settings.weighs(report.Name, report.Actor, other.Actor)) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // weighs reports whether two actors' words on a check are rivals. A reporter that a protection leaves out cannot hold up one that it names.

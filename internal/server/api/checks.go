@@ -122,6 +122,9 @@ func reportCheck(x *exchange) error {
 			return otherHash(other)
 		}
 		if err == nil {
+			err = x.checkOverruling(r.Now.State, check)
+		}
+		if err == nil {
 			verdict, err = x.caller.Checks().Report(x.ctx, r.Now.State, check)
 		}
 		return err
@@ -134,6 +137,15 @@ func reportCheck(x *exchange) error {
 	}
 	x.setPosition(verdict.Position)
 	return x.reply(http.StatusCreated, Logged{verdict.Position})
+}
+
+// checkOverruling treats a success after a failure as the loosening of a protection. The log refuses one for a failure that comes later still.
+func (x *exchange) checkOverruling(s *wal.State, check wal.Check) error {
+	check.Actor = x.caller.Actor()
+	if overrules, err := s.Checks().OverrulesFailure(check); err != nil || !overrules {
+		return err
+	}
+	return x.requireSince(s.Position, "reports a success for a check that has failed")
 }
 
 func listChecks(x *exchange) error {

@@ -138,7 +138,7 @@ func TestLandingsWaitForTheirChecks(t *testing.T) {
 		})
 	}
 	for reason, w := range map[string]waiting{"branch: a": clash, "failed: test": failing, "moved": moved, "cancelled": cancelled, "revoked": revoked} {
-		root.ok(checks, report(w.commit, "success"))
+		root.ok(checks+"?since=any", report(w.commit, "success"))
 		if got := outcome(w); got.State != "dropped" || !strings.Contains(got.Reason, reason) {
 			t.Errorf("%s ends as %+v; want a drop that says %q", w.branch, got, reason)
 		}

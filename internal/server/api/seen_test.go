@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/auth"
 )
 
 // plainly sends a request as it is, where [caller.try] would add since=any.
@@ -50,6 +52,11 @@ func TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen(t *testing.T) {
 		"DELETE " + repoPath:              func(caller, string) (string, string) { return "", "" },
 		"PATCH " + repoPath + "/settings": func(caller, string) (string, string) { return "/settings", public },
 		"PUT " + repoPath + "/bundle":     func(a caller, repo string) (string, string) { return "/bundle", a.ok("GET "+repo+"/bundle", "") },
+		"POST " + repoPath + "/checks": func(a caller, repo string) (string, string) {
+			tip := get[CommitAt](a, "%s/commits/main", repo).ID
+			a.ok("POST "+repo+"/checks", report(tip, "failure"))
+			return "/checks", report(tip, "success")
+		},
 		"POST " + repoPath + "/forks": func(_ caller, repo string) (string, string) {
 			return "/forks", fmt.Sprintf(`{"name": "%s-fork", "settings": %s}`, strings.TrimPrefix(repo, "repos/"), public)
 		},
@@ -61,7 +68,7 @@ func TestEveryRouteThatDestroysOrPublishesNamesWhatItHasSeen(t *testing.T) {
 	}
 	exempt := map[string][]string{
 		"makes an empty repository, and replaces none": {"POST repos", "PUT ~"},
-		"changes refs, which stay in the history":      {"POST ~/refs", "POST ~/commits", "POST ~/merges", "POST ~/reverts", "DELETE ~/merges/{ref...}", "POST ~/checks"},
+		"changes refs, which stay in the history":      {"POST ~/refs", "POST ~/commits", "POST ~/merges", "POST ~/reverts", "DELETE ~/merges/{ref...}"},
 		"takes only what the window has given up":      {"POST ~/gc", "POST sweep"},
 		"names the objects that it destroys":           {"POST ~/purge"},
 		"names a position by its nature":               {"POST ~/bundle/consent", "DELETE ~/dropped"},
@@ -180,5 +187,33 @@ func TestRevisionOfADeletedRepositoryPublishesNoSuccessor(t *testing.T) {
 	}{{late, http.StatusConflict}, {timely, http.StatusOK}} {
 		status, _ := a.plainly("PATCH "+web+"/settings", try.body)
 		equal(t, "the status of "+try.body, status, try.want)
+	}
+}
+
+func TestASuccessAfterAFailureNamesAPosition(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.ok("PATCH "+web+"/settings", `{"protections": [{"pattern": "main", "required_checks": [{"name": "test", "reporters": ["ci", "rerun"]}]}]}`)
+	as := func(subject string) caller {
+		return a.with(c.Mint(auth.Grant{Subject: subject, Repos: []string{"*"}, Access: auth.Read, Checks: []string{"test"}}))
+	}
+	for earlier, isNeeded := range map[string]bool{
+		"ci:pending": false, "ci:success": false, "stranger:failure": false, "ci:failure ci:success": false,
+		"ci:failure": true, "rerun:failure": true, "ci:success ci:failure": true, "ci:failure ci:pending": true, "ci:failure ci:pending ci:pending": true,
+	} {
+		commit := a.commit("topic", "f", earlier).ID
+		for word := range strings.FieldsSeq(earlier) {
+			subject, state, _ := strings.Cut(word, ":")
+			as(subject).ok(checks+"?since=any", report(commit, state))
+		}
+		queries := []string{""}
+		if isNeeded {
+			queries = as("ci").needsPosition(checks, report(commit, "success"))
+			a.fails("protected", merges, `{"source": "topic", "target": "main"}`)
+		}
+		if status, e := as("ci").plainly(checks+queries[0], report(commit, "success")); status != http.StatusCreated {
+			t.Errorf("after %s, a success with the query %q gets %+v", earlier, queries[0], e)
+		}
 	}
 }
