@@ -82,11 +82,26 @@ func (c *importCommand) Run(ctx context.Context) error {
 
 // shortfall returns what an import that has ended did not bring.
 func shortfall(done admin.Imported) error {
-	if len(done.LFSMissing) == 0 {
-		return done.Divergence()
-	}
 	const advice = "to add them, run git lfs fetch --all in a mirror of the source, and import that folder without --replace"
-	return errors.Join(done.Divergence(), lfsLeftOut{done.LFSMissing, advice})
+	errs := []error{done.Divergence()}
+	if len(done.LFSMissing) > 0 {
+		errs = append(errs, lfsLeftOut{done.LFSMissing, advice})
+	}
+	if len(done.Reserved) > 0 {
+		errs = append(errs, refsLeftOut(done.Reserved))
+	}
+	return errors.Join(errs...)
+}
+
+// refsLeftOut has reserved names.
+type refsLeftOut []string
+
+// ExitCode is that of an export that is incomplete.
+func (refsLeftOut) ExitCode() int { return incomplete{}.ExitCode() }
+
+func (r refsLeftOut) Error() string {
+	return fmt.Sprintf("%d refs have not arrived, since %v in the source, and import it without --replace\nleft out: %s",
+		len(r), wal.ErrReserved, printable(strings.Join(r, " ")))
 }
 
 type lfsLeftOut struct {

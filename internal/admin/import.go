@@ -71,6 +71,8 @@ type Imported struct {
 	Diverged []string `json:"diverged,omitempty"`
 	// LFSMissing has the LFS objects that the refs need, and that neither the source nor the server has.
 	LFSMissing []string `json:"lfs_missing,omitempty"`
+	// Reserved has the source's own refs that were left out, since only servers may write their names.
+	Reserved []string `json:"reserved,omitempty"`
 	// Replaced is nil unless the import was to replace.
 	Replaced *Replacement `json:"replaced,omitempty"`
 
@@ -93,7 +95,14 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	if from.locked != nil {
 		defer from.locked.Close()
 	}
-	m := &importer{ImportOptions: o, remote: r.patient(), source: from, wanted: from.refs, done: Imported{Repo: o.Repo}}
+	m := &importer{ImportOptions: o, remote: r.patient(), source: from, done: Imported{Repo: o.Repo}}
+	for _, ref := range from.refs {
+		if !wal.IsReserved(ref.Name) {
+			m.wanted = append(m.wanted, ref)
+		} else if !wal.IsServersRef(ref.Name) {
+			m.done.Reserved = append(m.done.Reserved, ref.Name)
+		}
+	}
 	m.deliver = m.inPacks(func(ctx context.Context, updates []wal.Update, pack *io.SectionReader) error {
 		return m.remote.push(ctx, o.Repo, updates, append(admitOptions(o.Admit), m.aliasOptions(updates, m.wants)...), pack)
 	})

@@ -226,7 +226,7 @@ func (k *kedgeTarget) makeAnew(ctx context.Context) (plan, error) {
 		return nil, err
 	}
 	for name := range refs {
-		if !k.owned.Covers(name) && sliceRefOf(name) != k.sender.sliceRef {
+		if !k.owned.Covers(name) && !wal.IsServersRef(name) && sliceRefOf(name) != k.sender.sliceRef {
 			return nil, fmt.Errorf("the repository here must be made anew, but has refs of its own, such as %s; delete it yourself, and give --force again", name)
 		}
 	}

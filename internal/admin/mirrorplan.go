@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -44,7 +45,7 @@ const (
 )
 
 func (m *Mirror) owns(name string) bool {
-	return m.owned.Covers(name) && sliceRefOf(name) != m.sender.sliceRef
+	return m.owned.Covers(name) && !wal.IsServersRef(name) && sliceRefOf(name) != m.sender.sliceRef
 }
 
 // planFor returns the source's values of those refs that it owns and that differ.

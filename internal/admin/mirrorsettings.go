@@ -122,7 +122,12 @@ func (k *kedgeTarget) change(ctx context.Context, changes map[string]any) error 
 		return nil
 	}
 	changes["revision"] = k.described.Settings.Revision
-	changed, err := k.remote.Configure(ctx, string(k.Repo), changes, "keep_namesakes")
+	flags := []string{"keep_namesakes"}
+	hasQueue := func(p api.Protection) bool { return p.Queue }
+	if changes["protections"] != nil && slices.ContainsFunc(k.from.described.Settings.Protections, hasQueue) {
+		flags = append(flags, "queue_at_finish")
+	}
+	changed, err := k.remote.Configure(ctx, string(k.Repo), changes, flags...)
 	if err == nil {
 		k.described.Settings = changed.Settings
 	}

@@ -51,7 +51,7 @@ func (s *State) MayHavePurged(v DroppedValue) bool {
 
 // IsDropByMirror reports whether an update takes a value from a ref that a mirror copies, in a push with some options.
 func (u Update) IsDropByMirror(options []string) bool {
-	return !u.Old.IsZero() && (u.Forced || u.New.IsZero()) && !isSliceRef(u.Name) && claimsMirror(options) && !isServersRef(u.Name, u.Old)
+	return !u.Old.IsZero() && (u.Forced || u.New.IsZero()) && !isSliceRef(u.Name) && claimsMirror(options) && !isServersValue(u.Name, u.Old)
 }
 
 // keepDropped is part of applying a push.

@@ -27,10 +27,9 @@ func IsKeptFor(name, holder string) bool {
 	return strings.HasPrefix(name, KeptPrefix) && strings.HasSuffix(name, holderSuffix(holder))
 }
 
-// isServersRef reports whether a name is one that servers make and delete by themselves, for a value.
-func isServersRef(name string, value git.ID) bool {
-	inFolder := strings.HasPrefix(name, KeptPrefix) || strings.HasPrefix(name, CandidatePrefix)
-	return inFolder && strings.Contains(name, "/"+value.String())
+// isServersValue reports whether a ref is one that servers have made for its value. It decides verdicts.
+func isServersValue(name string, value git.ID) bool {
+	return IsReserved(name) && strings.Contains(name, "/"+value.String())
 }
 
 func spentKey(source string) string { return spentRows + source + "\x00" }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // maxBundleRefs bounds the refs of a restore, whose values are held in memory.
@@ -67,6 +68,11 @@ func bundleRefs(r *bufio.Reader, h git.Hash) iter.Seq2[git.Ref, error] {
 				continue // What the bundle needs is checked with its pack.
 			default:
 				ref, err = names.parse(h, line[:len(line)-1])
+			}
+			if wal.IsServersRef(ref.Name) {
+				continue
+			} else if wal.IsReserved(ref.Name) {
+				err = refuse(AllUpdates, "%s: %v", ref.Name, wal.ErrReserved)
 			}
 			if !yield(ref, err) || err != nil {
 				return

@@ -71,6 +71,9 @@ func checkForm(r Request) error {
 			return ErrTooManyRefs
 		}
 	}
+	if i := wal.FirstReserved(r.Updates, r.Options); i >= 0 && r.Queue == nil && r.Wait == nil {
+		return refuse(i, "%v", wal.ErrReserved)
+	}
 	return nil
 }
 

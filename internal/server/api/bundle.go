@@ -23,7 +23,7 @@ import (
 // DefaultBranchHeader names the default branch, which a bundle cannot.
 const DefaultBranchHeader = "Kedge-Default-Branch"
 
-// getBundle sends every ref of a position, and what they reach, as a Git bundle.
+// getBundle sends every ref of a position but the servers' own, and what they reach, as a Git bundle.
 func getBundle(x *exchange) error {
 	at, err := x.position("at")
 	if err != nil {
@@ -99,6 +99,9 @@ func writeBundleRefs(out *bufio.Writer, h git.Hash, refs iter.Seq2[git.Ref, erro
 	for ref, err := range refs {
 		if err != nil {
 			return nil, err
+		}
+		if wal.IsServersRef(ref.Name) {
+			continue
 		}
 		if ref.Name == defaultBranch {
 			fmt.Fprintln(out, ref.ID, "HEAD")

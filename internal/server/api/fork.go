@@ -44,7 +44,7 @@ func (n NewFork) options(x *exchange, child *access.Caller) (o fork.Options, sec
 		return o, nil, invalid("lifetime_seconds must be from 1 to %d, or be left out", int64(wal.MaxLifetimeSeconds))
 	}
 	if n.Settings != nil {
-		if o.Settings, err = x.checkSettings(*n.Settings); err != nil {
+		if o.Settings, err = x.checkSettings(*n.Settings, wal.Settings{}); err != nil {
 			return o, nil, err
 		}
 	}

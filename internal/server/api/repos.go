@@ -119,7 +119,7 @@ func createAs(x *exchange, request NewRepo) (err error) {
 	}
 	var settings wal.Settings
 	if request.Settings != nil {
-		if settings, err = x.checkSettings(*request.Settings); err != nil {
+		if settings, err = x.checkSettings(*request.Settings, wal.Settings{}); err != nil {
 			return err
 		}
 		if need(x.grant.Access) < admin {

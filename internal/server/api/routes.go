@@ -53,7 +53,7 @@ var routes = []route{
 	{"GET", repoPath + "/dropped", admin, listDropped, "after limit"},
 	{"DELETE", repoPath + "/dropped", admin, forgetDropped, "through"},
 	{"GET", repoPath + "/settings", read, getSettings, ""},
-	{"PATCH", repoPath + "/settings", admin, changeSettings, "since keep_namesakes"},
+	{"PATCH", repoPath + "/settings", admin, changeSettings, "since keep_namesakes queue_at_finish"},
 	{"POST", repoPath + "/gc", admin, collectRepo, "dry_run break_clones"},
 	{"POST", repoPath + "/purge", admin, purgeObjects, ""},
 	{"POST", repoPath + "/skip", write, skipPositions, ""},

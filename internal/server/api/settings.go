@@ -242,8 +242,11 @@ func checkPinned(patterns []string) (pinned []string, err error) {
 }
 
 // checkSettings returns the settings as they are logged, if the bucket's format level can hold them.
-func (x *exchange) checkSettings(s Settings) (wal.Settings, error) {
+func (x *exchange) checkSettings(s Settings, was wal.Settings) (wal.Settings, error) {
 	out, err := s.check()
+	if err == nil {
+		err = x.checkQueuesAreNotMirrored(out, was)
+	}
 	if err == nil && x.caller.Format() < wal.Format9 && slices.ContainsFunc(out.Protections, func(p wal.Protection) bool { return p.MayDelete }) {
 		err = needsFormat9(`no_force with "no_delete": false`)
 	}
@@ -254,6 +257,18 @@ func (x *exchange) checkSettings(s Settings) (wal.Settings, error) {
 		err = needsFormat9("an expiry whose prefix ends in neither / nor *")
 	}
 	return out, err
+}
+
+// checkQueuesAreNotMirrored lets a branch have both only if the mirror was there first, and the request says that the queue is for later.
+func (x *exchange) checkQueuesAreNotMirrored(next, was wal.Settings) error {
+	if x.flag("queue_at_finish") {
+		was.Protections = next.Protections
+	}
+	if pattern := next.MirrorsQueue(was); pattern != "" {
+		return problem(http.StatusUnprocessableEntity, "%s cannot both have a merge queue and be mirrored from another host, whose commits it has not tested; "+
+			"leave it out of the mirror with --except, or have its queue off until the mirror is finished", Shown(pattern))
+	}
+	return nil
 }
 
 func (s Settings) check() (out wal.Settings, err error) {
@@ -382,7 +397,7 @@ func changeSettings(x *exchange) error {
 		if present := cmp.Or(s.Settings.DefaultBranch, s.DefaultBranch); next.DefaultBranch == Shown(present) {
 			next.DefaultBranch = present
 		}
-		settings, err = x.checkSettings(next)
+		settings, err = x.checkSettings(next, s.Settings)
 		if does := loosening(s.Settings, settings); err == nil && does != "" && fields["revision"] == nil {
 			err = x.requireSince(s.Position, does)
 		}
