@@ -445,6 +445,7 @@
 1. [A late merge from a fork's branch lands what that has gained since](bugs/fixed/late-merge-from-a-fork.md) (the contract)
 1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
+1. [A late success replaced a later failure](bugs/fixed/late-success-overrides-a-failure.md)
 1. [LFS links lacked a proxy's prefix](bugs/fixed/lfs-links-lack-the-proxys-prefix.md)
 1. [A mirror left LFS objects that a checkout finds](bugs/fixed/lfs-of-alternates-and-wrong-sizes.md)
 1. [A mirror took one LFS request's status for another's](bugs/fixed/lfs-status-of-another-request.md)
@@ -457,6 +458,7 @@
 1. [A mirror said that the source lacked an LFS object that the target had refused](bugs/fixed/mirror-blames-the-source-for-a-refused-lfs-object.md)
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
 1. [A mirror garbled a default branch whose name is not UTF-8](bugs/fixed/mirror-garbles-a-default-branch.md)
+1. [A mirror moved a queued branch to a commit that nobody had tested](bugs/fixed/mirror-passes-the-queue.md)
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/fixed/mirror-push-of-a-new-ref-lands.md) (the contract)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
@@ -572,6 +574,7 @@
 
 #### Security
 
+1. [Any writer could stop a branch's landings with one ref](bugs/fixed/a-ref-blocks-waiting-landings.md)
 1. [An administrator could make a protected branch beside a writer's origin/NAME](bugs/fixed/administrator-branches-behind-an-alias.md)
 1. [A repository's administrator could waive a check that protects the server](bugs/fixed/admit-expansion.md)
 1. [A writer could plant origin/NAME before its branch, or HEAD before a protection](bugs/fixed/alias-made-before-its-protection.md)
@@ -779,6 +782,7 @@
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)
 1. [`kedge export` said "not found" of a repository whose index was lost](bugs/fixed/export-hides-a-lost-index.md)
 1. [The export of a deleted fork dropped its inherited bans](bugs/fixed/export-of-a-deleted-fork-drops-bans.md)
+1. [An export that was taken while a candidate existed could not be imported](bugs/fixed/export-with-a-candidate-is-not-imported.md)
 1. [An interrupted request began the retention window of an idle repository again](bugs/fixed/failed-read-begins-a-window-again.md)
 1. [When a paused committer woke, pushes through other servers could take over a second](bugs/fixed/failover-over-a-second.md)
 1. [A fast clock ends tokens early](bugs/fixed/fast-clock-refuses-a-good-token.md)
@@ -838,9 +842,11 @@
 1. [An overload of many repositories is not refused](bugs/fixed/many-repositories-get-no-refusal.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
 1. [A mirror could not follow a change of hash, and forgot an empty repository's](bugs/fixed/mirror-and-the-other-hash.md)
+1. [A mirror's pass dropped the landings that waited for a branch that it did not have](bugs/fixed/mirror-drops-waiting-landings.md)
 1. [A mirror copied nothing to or from many hosts that have no LFS server](bugs/fixed/mirror-fails-on-a-host-without-lfs.md)
 1. [A mirror printed a lag of 1 s for a change that had waited 23 s](bugs/fixed/mirror-lag-forgets-a-refused-ref.md)
 1. [Protections do not bind a mirror's own refs](bugs/fixed/mirror-passes-protections.md)
+1. [A mirror held back when its source's queue drained](bugs/fixed/mirror-stops-when-a-queue-drains.md)
 1. [One LFS object that was lost behind its link failed every pass](bugs/fixed/mirror-stuck-on-lost-lfs-object.md)
 1. [A mirror finished without the refs that its token could not see](bugs/fixed/mirror-through-a-view.md)
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)

@@ -274,10 +274,11 @@ func TestARepeatedPushKeepsItsCandidateAndTellsOfItsLanding(t *testing.T) {
 	equal(t, "the landings that then wait", len(waits()), 0)
 }
 
-// The log would refuse each step, and each refusal would call for another.
+// The log would refuse each step, and each refusal would call for another. Only the release of format 9 makes such a ref.
 func TestARefWithACandidatesNameCostsNoEntries(t *testing.T) {
-	_, admins := start(t, 1)
-	a := admins[0]
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Program: testcluster.Release(t, wal.Format9)})
+	a := caller{t, c.Servers[0], c.Token}
 	root, change := a.create(), a.commit("change", "change", "x")
 	a.commit("main", "ahead", "x")
 	a.tell(change.ID, "success")
@@ -288,6 +289,9 @@ func TestARefWithACandidatesNameCostsNoEntries(t *testing.T) {
 	a.testUntilIdle()
 	a.ok("PATCH "+web+"/settings", `{"protections": []}`)
 	a.ok("POST "+web+"/refs", creating(wal.CandidateRef("main", candidate), root.ID))
+	a.server.Stop()
+	c.Program = testcluster.Program(t)
+	a.server.Start()
 	a.ok("PATCH "+web+"/settings", withQueue)
 
 	w := a.enqueue("change", sameCommit)

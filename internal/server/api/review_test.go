@@ -78,7 +78,7 @@ func TestCompareSaysWhetherAChangeMayLand(t *testing.T) {
 		}
 	}
 	report := func(commit any, state string) {
-		a.ok("POST "+web+"/checks", fmt.Sprintf(`{"commit": "%s", "name": "ci", "state": %q}`, commit, state))
+		a.ok("POST "+web+"/checks?since=any", fmt.Sprintf(`{"commit": "%s", "name": "ci", "state": %q}`, commit, state))
 	}
 	want("topic", "[{ci pending []}]", ": ci")
 	report(source, "failure")
