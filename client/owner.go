@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// RevokeSubject ends every token that a subject has now, by the server's clock or this machine's, whichever is later.
+// RevokeSubject ends every token that a subject has now. A minter's clock may be ahead, so it also ends those of the next 5 minutes.
 // It counts the servers that did not confirm that. Repeat it until there are none.
 func (c *Client) RevokeSubject(ctx context.Context, subject string) (unheard int, _ error) {
 	request := map[string]any{"subject": subject, "issued_through": time.Now().UTC()}

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
@@ -172,11 +173,6 @@ func CallSince[T any](ctx context.Context, c *Client, method, path string, body 
 	}
 }
 
-func (c *Client) do(ctx context.Context, method, path string, body any) error {
-	_, err := Call[struct{}](ctx, c, method, path, nil, body)
-	return err
-}
-
 // Narrow returns a token that allows less than the client's own. What the scope leaves out is inherited.
 func (c *Client) Narrow(ctx context.Context, scope token.Scope, life time.Duration) (string, error) {
 	request := struct {
@@ -187,9 +183,17 @@ func (c *Client) Narrow(ctx context.Context, scope token.Scope, life time.Durati
 	return minted.Token, err
 }
 
-// Revoke ends a token, and all that were narrowed from it.
+// ErrUnconfirmed means that a revocation is stored, and binds every server within 30 s, but that a change
+// which the token has already sent may still apply. Repeat the call until it succeeds.
+var ErrUnconfirmed = errors.New("the revocation is stored, but a change that the token has already sent may still apply")
+
+// Revoke ends a token, and all that were narrowed from it. It returns nil only once they can change nothing more. See [ErrUnconfirmed].
 func (c *Client) Revoke(ctx context.Context, text string) error {
-	return c.do(ctx, http.MethodPost, "tokens/revoke", map[string]string{"token": text})
+	done, err := Call[Owner](ctx, c, http.MethodPost, "tokens/revoke", nil, map[string]string{"token": text})
+	if err == nil && done.Unheard > 0 {
+		return fmt.Errorf("%w: %d of the servers did not confirm it", ErrUnconfirmed, done.Unheard)
+	}
+	return err
 }
 
 // A Commit asks for a commit on a branch, which is made if need be.

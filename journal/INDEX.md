@@ -425,6 +425,7 @@
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/fixed/git-push-refused-as-a-copy.md) (the contract)
 1. [The Go client took a gateway's error for a refusal](bugs/fixed/go-client-believes-a-gateway.md)
+1. [The Go client's Revoke succeeded without proof](bugs/fixed/go-revoke-hides-unheard-servers.md)
 1. [On versitygw, a repository named `.sgwtmp` worked and was never listed](bugs/fixed/hidden-repository-name.md)
 1. [A webhook that was added with `--bucket` never got an event](bugs/fixed/hook-made-on-the-bucket.md)
 1. [A repository's own hook was never told of its undelete](bugs/fixed/hook-misses-undelete.md)
@@ -640,6 +641,7 @@
 1. [After an older index was put back, a revoked token worked, and a fork read private LFS objects](bugs/fixed/older-index-opens-doors.md)
 1. [One repository decided the bytes of another's answers](bugs/fixed/other-tenants-bytes.md)
 1. [An LFS upload that a purge overtook left the secret in the bucket](bugs/fixed/overtaken-upload-outlives-a-purge.md)
+1. [A server that was paused for an hour counted as dead](bugs/fixed/paused-server-counts-as-dead.md)
 1. [A planted tag origin/NAME passed for a release](bugs/fixed/planted-tag-freezes-a-branch.md)
 1. [Any writer could move a protected tag to a descendant](bugs/fixed/protected-tag-moved.md)
 1. [`git pull` took a writer's branch `refs/heads/release` for the protected `release`](bugs/fixed/pull-takes-a-planted-full-name.md)
@@ -667,6 +669,7 @@
 1. [A revoked token worked again after the whole bucket was put back](bugs/fixed/revocation-lost-with-bucket.md) (outside the model)
 1. [A revocation was confirmed and did nothing, and an early token could not be revoked](bugs/fixed/revocation-that-did-nothing.md)
 1. [`kedge token revoke` said "Revoked" of a token with something before it](bugs/fixed/revoke-takes-pasted-token-for-id.md)
+1. [Some tokens of a revoked subject worked again later](bugs/fixed/revoked-subject-works-again.md)
 1. [A token for `refs/for/main` could land on `maintenance`](bugs/fixed/right-to-land-covers-other-branches.md)
 1. [A rollup that is written during a purge keeps the secret](bugs/fixed/rollup-lands-after-a-purge.md)
 1. [Root gave a folder store's owner a file that it had not made](bugs/fixed/root-gives-away-through-links.md)
@@ -678,8 +681,10 @@
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)
+1. [A subject that was read with a byte-order mark was not revoked](bugs/fixed/subject-with-a-bom-is-not-revoked.md)
 1. [A suspended tenant could delete its owner's webhooks](bugs/fixed/suspended-tenant-deletes-its-hooks.md)
 1. [An undelete gives a name an object that it bans](bugs/fixed/undelete-brings-back-purged-object.md)
+1. [In an upgrade, a running old server was taken for dead](bugs/fixed/upgrade-forgets-running-old-servers.md)
 1. [An LFS object that was uploaded to a free name went to whoever created it](bugs/fixed/upload-to-a-free-name.md)
 1. [A waiting landing brought back what a force-push had removed](bugs/fixed/waiting-landing-undoes-force-push.md)
 1. [A writer could make `refs/tags/HEAD` and `refs/heads/origin/main`](bugs/fixed/writer-takes-a-clones-name-for-main.md)

@@ -14,8 +14,8 @@ import (
 type bucketFormatCommand struct {
 	URL   string      `arg:"" help:"The bucket, as the servers are given it."`
 	Level *wal.Format `arg:"" optional:"" help:"Raise the level to at least this. That cannot be undone."`
-	// Stopped is for a server whose machine is gone, and whose peers are not there to forget it.
-	Stopped []string `env:"-" placeholder:"SERVER" help:"Go ahead though this older server is still listed. It must have stopped for good."`
+	// Stopped is for a server whose machine is gone, so that no peer can tell that it has stopped.
+	Stopped []string `env:"-" placeholder:"SERVER" help:"Remove this server from the list, so that neither a higher level nor a revocation waits for it. It must have stopped for good."`
 }
 
 func (*bucketFormatCommand) Help() string {
@@ -44,8 +44,13 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var stopped []string
 	for _, s := range servers {
-		if c.Level != nil && *c.Level > max(s.Format, present.Stored()) && !slices.Contains(c.Stopped, s.Name) {
+		if slices.Contains(c.Stopped, s.Name) {
+			stopped = append(stopped, s.Name)
+			continue
+		}
+		if c.Level != nil && *c.Level > max(s.Format, present.Stored()) {
 			return fmt.Errorf("the server %s reads formats only up to %d. Upgrade or stop it; if it has died, add --stopped %[1]s", s.Name, s.Format)
 		}
 		fmt.Printf("%s reads formats up to %d\n", s.Name, s.Format)
@@ -54,6 +59,12 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 		if err := present.Raise(ctx, *c.Level); err != nil {
 			return err
 		}
+	}
+	for _, name := range stopped {
+		if err := cluster.Forget(ctx, store, name); err != nil {
+			return err
+		}
+		fmt.Printf("%s is no longer listed\n", name)
 	}
 	fmt.Printf("The format level is %d. This build knows formats up to %d.\n", present.Stored(), wal.NewestFormat)
 	return nil

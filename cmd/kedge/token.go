@@ -135,8 +135,8 @@ func (c *mintCommand) sign(s api.Scope) (string, error) {
 type revokeCommand struct {
 	Which string `arg:"" optional:"" name:"token-or-id" help:"The token, or its id."`
 	// The environment's subject is for minting, and must not be revoked by an oversight.
-	Subject    string        `env:"-" placeholder:"NAME" help:"Revoke every token that this subject has now, minted offline or not."`
-	ClockAhead time.Duration `env:"-" placeholder:"DURATION" help:"With --subject: how far the minter's clock may be ahead of this machine's, up to 24h. New tokens are refused for as long."`
+	Subject    string         `env:"-" placeholder:"NAME" help:"Revoke every token that this subject has now, minted offline or not."`
+	ClockAhead *time.Duration `env:"-" placeholder:"DURATION" help:"With --subject: how far the minter's clock may be ahead of this machine's, from 0s to 24h. New tokens are refused for as long. Default: 5m, the most that servers accept."`
 	// Exact lets a token be revoked by an id that its issuer chose. The gain was not measured. It is off because a subject,
 	// or an id that is badly copied, would be confirmed, and the token would go on working. Turn it on for an id that was
 	// read out of the token. See journal/decisions/revoked-with-proof.md.
@@ -150,7 +150,7 @@ func (*revokeCommand) Help() string {
     kedge token revoke "$LEAKED" --server https://git.example.com
     kedge token revoke --subject globex-bot
 
-A subject is revoked with an unlimited token, and for good. Its later tokens work only if their iat is after the revocation, and not in the future.`
+A subject is revoked with an unlimited token, and for good. Its later tokens work only if their iat is after the printed time, and not in the future.`
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
@@ -159,7 +159,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		return errors.New("give a token or its id, or else --subject")
 	case c.Subject != "":
 		return c.with(ctx, func(r *admin.Remote) error { return c.revokeSubject(ctx, r) })
-	case c.ClockAhead > 0:
+	case c.ClockAhead != nil:
 		return errors.New("--clock-ahead is for --subject")
 	}
 	return c.with(ctx, func(r *admin.Remote) error {
@@ -188,7 +188,11 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 }
 
 func (c *revokeCommand) revokeSubject(ctx context.Context, r *admin.Remote) error {
-	request := api.Revocation{Subject: c.Subject, Exact: c.Exact, IssuedThrough: time.Now().Add(c.ClockAhead).UTC()}
+	request := api.Revocation{Subject: c.Subject, Exact: c.Exact, IssuedThrough: time.Now().UTC()}
+	if c.ClockAhead != nil {
+		request.IssuedThrough = request.IssuedThrough.Add(*c.ClockAhead)
+		request.ClocksAgree = *c.ClockAhead < auth.MaxClockAhead
+	}
 	done, err := client.Call[api.Revoked](ctx, &r.Client, http.MethodPost, "tokens/revoke", nil, request)
 	if err != nil {
 		return err
@@ -205,7 +209,8 @@ type unheard int
 
 func (n unheard) Error() string {
 	return fmt.Sprintf("not confirmed by %d of the servers, so a change that has already been sent may still apply. Run this again, with --server, "+
-		"until it is. A server that has crashed cannot confirm for an hour: meanwhile, kedge log shows what has applied", int(n))
+		"until it is. A server that has crashed cannot confirm for an hour, nor one whose machine is gone until you give it to "+
+		"kedge bucket format --stopped: meanwhile, kedge log shows what has applied", int(n))
 }
 
 // ExitCode is that of an export that is incomplete.

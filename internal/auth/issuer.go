@@ -13,12 +13,7 @@ import (
 	"kedge.dev/kedge/token"
 )
 
-const (
-	// maxIssuerSkew is how far the issuer's clock may be ahead.
-	maxIssuerSkew = 5 * time.Minute
-
-	ancestorPurpose = "ancestor"
-)
+const ancestorPurpose = "ancestor"
 
 // An Issuer signs tokens with private keys that no server has.
 type Issuer struct {
@@ -56,12 +51,12 @@ func (i *Issuer) keySet(t *jwt.Token) jwt.VerificationKeySet {
 	return set
 }
 
-func (i *Issuer) check(c *token.Claims, now time.Time) error {
+func (i *Issuer) check(c *token.Claims) error {
 	switch {
 	case c.Issuer != i.Name || !slices.Contains(c.Audience, i.Audience):
 		return errors.New("it is from another issuer, or for another audience")
-	case c.IssuedAt == nil || c.IssuedAt.After(now.Add(maxIssuerSkew)):
-		return errors.New("its iat is missing, or in the future")
+	case c.IssuedAt == nil:
+		return errors.New("its iat is missing")
 	case c.ExpiresAt.Sub(c.IssuedAt.Time) > i.MaxLife:
 		return fmt.Errorf("it lasts longer than %v", i.MaxLife)
 	}

@@ -23,6 +23,9 @@ var (
 	ErrExpired = errors.New("token expired")
 )
 
+// MaxClockAhead is how far a minter's clock may be ahead. A subject's revocation reaches as far, and so covers every token that is valid.
+const MaxClockAhead = 5 * time.Minute
+
 // LinkHeader carries the token of a request that follows an LFS link. Git LFS adds a link's headers to those that
 // are configured, which may have an Authorization, and proxies refuse a request that has two of those.
 const LinkHeader = "Kedge-Authorization"
@@ -176,6 +179,9 @@ func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 	}
 	if c.IssuedAt != nil {
 		grant.Issued = c.IssuedAt.Unix()
+		if !early && c.IssuedAt.After(k.Now().Add(MaxClockAhead)) {
+			return nil, fmt.Errorf("its iat is over %v in the future: set the minter's clock, and give Unix seconds", MaxClockAhead)
+		}
 	}
 	grant.signers = []Signer{k.signerOfToken(parsed, text[:strings.LastIndexByte(text, '.')], issuer)}
 	switch err := grant.check(); {
@@ -183,7 +189,7 @@ func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 		return nil, err
 	case parsed.Method != jwt.SigningMethodHS256:
 		grant.ancestor = text
-		return grant, issuer.check(&c, now())
+		return grant, issuer.check(&c)
 	case issuer == nil && c.Ancestor == "":
 		return grant, nil
 	}

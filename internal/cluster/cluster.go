@@ -200,6 +200,7 @@ func newCluster(ctx context.Context, config Config) (*Cluster, error) {
 	c.roster.self.NewUntil = settleTime().Unix()
 	c.hints = newHints(config.OnHint, c.roster.doubt)
 	c.directory = newDirectory(config.Bucket, c.roster, cmp.Or(config.ForgetAfter, defaultForgetAfter))
+	c.directory.hasEnded = c.hasEnded
 	c.Handle(pingCall, c.answerPing)
 	c.gossip, err = startGossip(config.Gossip, config.Keys.Derive("gossip of "+id), c.roster, c.hints.receive, log)
 	if err != nil {

@@ -75,6 +75,9 @@ type directory struct {
 	ownKey      string
 	// read holds the versions of the entries that need not be read again.
 	read map[string]bucket.Version
+	// silences is by key. HasEnded is [Cluster.hasEnded].
+	silences map[string]*silence
+	hasEnded func(context.Context, Member) bool
 
 	// identity is this server's. It is changed, and the entry written, only under mu.
 	identity atomic.Pointer[identity]
@@ -199,7 +202,7 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 		abandoned = entries[own].Modified.Add(-abandonedAfter * d.forgetAfter)
 	}
 	var others []bucket.Info
-	var stale []string
+	var old []bucket.Info
 	read := make(map[string]bucket.Version)
 	registered := false
 	for _, entry := range entries {
@@ -209,7 +212,8 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 		case entry.Key == d.ownKey:
 			registered = true
 		case unchanged && known.Name == "" && entry.Modified.Before(abandoned):
-			stale = append(stale, entry.Key)
+			old = append(old, entry)
+			read[entry.Key] = entry.Version
 		case unchanged:
 			read[entry.Key] = entry.Version
 		default:
@@ -218,11 +222,11 @@ func (d *directory) reconcile(ctx context.Context, entries []bucket.Info) ([]buc
 	}
 	d.read = read
 	var errs []error
-	if len(stale) > 0 {
-		errs = append(errs, d.bucket.Delete(ctx, stale...))
-	}
 	if !registered || d.isDue() {
 		errs = append(errs, d.register(ctx))
+	}
+	if keys := d.abandoned(ctx, old); len(keys) > 0 {
+		errs = append(errs, d.bucket.Delete(ctx, keys...))
 	}
 	return others, errors.Join(errs...)
 }

@@ -29,7 +29,7 @@ const (
 // ErrOlderServer means that a server of an earlier release may be running on the bucket.
 var ErrOlderServer = errors.New("a server of an earlier release")
 
-// A Reader is a server that has an entry in the bucket. One that was killed keeps it until a peer forgets it.
+// A Reader is a server that has an entry in the bucket. One that was killed keeps it until a peer finds that out.
 type Reader struct {
 	Member
 	// Format is the newest that it can read.

@@ -16,10 +16,10 @@ import (
 
 // The entries also tell which servers may be at work, which gossip cannot. A server writes its entry before it serves,
 // writes it again while it runs, and removes it once nothing that it has sent can still apply. Others remove only one that has
-// not been written for long. That much time is assumed to end whatever a dead server had sent to the store.
+// not been written for long, and whose process has ended (abandoned.go). That much time is assumed to end whatever a dead server had sent to the store.
 
 const (
-	// An entry is written again each [Config.ForgetAfter], and others remove it once it has missed abandonedAfter of those.
+	// An entry is written again each [Config.ForgetAfter], and others may remove it once it has missed abandonedAfter of those.
 	// By default that is at least an hour after its server has died.
 	abandonedAfter = 7
 	// maxLocating bounds the entries that are read at once.

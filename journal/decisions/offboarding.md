@@ -24,7 +24,7 @@ An owner's number is a time, so that a change which a rollback has lost sorts be
 
 **Clocks.** This is the one promise that rests on a clock, since an offline token has no other date. One minted a minute ago by a clock that is a minute ahead cannot be told from one minted now.
 
-- A margin of 5 minutes, as issuers are allowed, would shut the subject out for as long after every leak. The margin is 2 s, and the answer waits it out.
+- A margin of 5 minutes, as issuers are allowed, shuts the subject out for as long after every leak. So the margin was at first 2 s, which [let tokens work again](../bugs/fixed/revoked-subject-works-again.md). That is now only for a caller who says that the clocks agree, and the answer then waits it out.
 - The command also sends its own time, since a platform mostly mints and revokes on machines that agree.
 - A revoked subject's token whose `iat` is missing or in the future is refused. That covers an `iat` in milliseconds for good.
 - A narrowed token has its parent's `iat`. With its own, a thief could narrow one on a server that had not yet heard.

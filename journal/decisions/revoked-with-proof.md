@@ -28,7 +28,7 @@ Topic: around Git.
 - **An id must have Kedge's checksum,** which narrowed tokens had already, or come with `exact`.
 - The command exits with 3 unless all have confirmed. With `--bucket` it can ask nobody.
 
-**What it assumes.** Nothing that a dead server has sent reaches the log over an hour later. A server that is paused for that long counts as dead. Without some bound, one crash would leave every later revocation unconfirmed.
+**What it assumes.** Nothing that a dead server has sent reaches the log over an hour later. A server counts as dead only once [its address shows that](../bugs/fixed/paused-server-counts-as-dead.md). Without some bound, one crash would leave every later revocation unconfirmed.
 
 **Why the log gives no earlier proof.** A dead server's swap can be on its way to any index that the token covers, and its entries to any committer. Only an entry in each of those logs could end them. For `acme/*` that includes names which have no log yet.
 For a token that names its repositories it could work: an entry that makes all earlier ones stale, logged 30 s after the revocation, when a server that is only cut off admits nothing more. It is not built. A large cluster will therefore often answer that a server is unheard, though the token is refused everywhere within 30 s.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -79,14 +81,14 @@ func TestSubjectsTokensEndOnEveryServer(t *testing.T) {
 	seed(t, c, s.Remote("acme/web"), files{"f": "1"})
 	own, undated, other := c.Mint(auth.Grant{Subject: "bot"}), mintAt(t, c, "bot", time.Time{}), mintAt(t, c, "bot2", time.Time{})
 	ended := []string{own, undated, narrowedFrom(t, s, own), narrowedFrom(t, s, undated), mintAt(t, c, "bot", time.Now().Add(30*time.Minute))}
-	for _, wrong := range []string{"subject:bot", "bot ", "bot*", own} {
+	for _, wrong := range []string{"subject:bot", "bot ", "bot*", own, "\ufeffbot", "\ufffdbot", "bot\r", "bot\nci", "bot\u00a0", "b\u200bot", `"bot"`, "bot,"} {
 		refuses(t, c, "nothing was revoked", "token", "revoke", "--subject", wrong)
 	}
 	refuses(t, c, "more than a day", "token", "revoke", "--subject", "bot", "--clock-ahead", "48h")
 	if status, _ := s.Do(http.MethodPost, "/api/v1/tokens/revoke", own, strings.NewReader(`{"subject": "bot"}`)); status != http.StatusForbidden {
 		t.Errorf("an agent that revokes its subject gets %d", status)
 	}
-	confirmed(t, c, "token", "revoke", "--subject", "bot")
+	confirmed(t, c, "token", "revoke", "--subject", "bot", "--clock-ahead", "0s")
 	later := c.Mint(auth.Grant{Subject: "bot"})
 	check := func() {
 		t.Helper()
@@ -108,7 +110,42 @@ func TestSubjectsTokensEndOnEveryServer(t *testing.T) {
 	check()
 }
 
-var offboardings = map[string][]string{"revoked": {"token", "revoke", "--subject", "ann"}, "suspended": {"owner", "suspend", "acme"}}
+// A token whose iat has yet to come is refused for that too, so only the reason shows that it has ended for good.
+func TestSubjectsRevocationCoversEveryTokenThatAServerAccepts(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	var accepted []string
+	for _, ahead := range []time.Duration{0, 10 * time.Second, auth.MaxClockAhead - time.Second, 2 * auth.MaxClockAhead, 50 * time.Minute} {
+		text := mintAt(t, c, "bot", time.Now().Add(ahead))
+		if status, answer := s.Do(http.MethodGet, "/api/v1/tokens/self", text, nil); status == http.StatusOK {
+			accepted = append(accepted, text, narrowedFrom(t, s, text))
+		} else if ahead < auth.MaxClockAhead || !strings.Contains(answer, "set the minter's clock") {
+			t.Errorf("a token from a clock that is %v ahead gets %s", ahead, answer)
+		}
+	}
+	confirmed(t, c, "token", "revoke", "--subject", "bot")
+	for _, text := range accepted {
+		_, answer := s.Do(http.MethodGet, "/api/v1/tokens/self", text, nil)
+		checkSays(t, answer, "with all that its subject had")
+	}
+}
+
+func TestRevocationIsConfirmedOnceAVanishedServerIsCalledStopped(t *testing.T) {
+	c := start(t, config{Servers: 2})
+	c.Servers[1].Kill()
+	text := c.Mint(auth.Grant{})
+	refuses(t, c, "--stopped", "token", "revoke", text)
+	k := &client.Client{Server: c.Servers[0].URL, Token: c.Token}
+	if err := k.Revoke(t.Context(), text); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("the Go client says %v", err)
+	}
+	if _, err := c.Kedge("bucket", "format", c.Bucket, "--stopped", "s1"); err != nil {
+		t.Fatal(err)
+	}
+	testcluster.Eventually(t, "the revocation to be confirmed", func() bool { return k.Revoke(t.Context(), text) == nil })
+}
+
+var offboardings = map[string][]string{"revoked": {"token", "revoke", "--subject", "ann", "--clock-ahead", "0s"}, "suspended": {"owner", "suspend", "acme"}}
 
 func TestOffboardingIsNotConfirmedWhileAChangeIsInFlight(t *testing.T) {
 	for name, command := range offboardings {

@@ -30,7 +30,8 @@ with kedge.Client(os.environ["KEDGE_SERVER"], os.environ["KEDGE_TOKEN"]) as plat
         )
 
     platform.land(project, {"source": work["id"], "source_repo": task, "target": "main"})
-    platform.revoke_token({"token": token})
+    if platform.revoke_token({"token": token})["servers_unheard"]:
+        raise SystemExit("a change of the agent's may still apply, so revoke its token again")
     platform.delete_repo(task)
 
     print(next(platform.follow(project, after=first["position"], ref="main"))["kind"])

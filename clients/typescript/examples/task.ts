@@ -28,7 +28,9 @@ const work = await agent.createCommit(task, {
 });
 
 await platform.land(project, { source: work.id, source_repo: task, target: "main" });
-await platform.revokeToken({ token });
+if ((await platform.revokeToken({ token })).servers_unheard > 0) {
+  throw new Error("a change of the agent's may still apply, so revoke its token again");
+}
 await platform.deleteRepo(task);
 
 for await (const event of platform.follow(project, { after: first.position, ref: "main" })) {

@@ -54,6 +54,10 @@ type Revocation struct {
 	Subject string `json:"subject,omitempty"`
 	// IssuedThrough is for a subject whose minter's clock may be ahead. Only a time after the server's counts.
 	IssuedThrough time.Time `json:"issued_through,omitzero"`
+	// ClocksAgree says that no minter's clock is ahead of both that time and the server's. The subject's new tokens then work at once,
+	// and not after 5 minutes. It is off because a token from a clock that is ahead would work again. Turn it on
+	// for a subject that goes on, if one machine mints and revokes. See journal/bugs/fixed/revoked-subject-works-again.md.
+	ClocksAgree bool `json:"clocks_agree,omitempty"`
 	// Exact says that ID is a token's, though Kedge did not make it, or that Subject is one, though it looks like a mistake. The gain was not measured. It is off because a subject,
 	// or an id that is badly copied, would be confirmed, and the token would go on working. Turn it on for an id that was
 	// read out of the token. See journal/decisions/revoked-with-proof.md.
@@ -117,8 +121,8 @@ func revokeToken(x *exchange) error {
 		return revokeSubject(x, request)
 	case (request.Token == "") == (request.ID == ""), request.Subject != "":
 		return invalid("give either the token or its id, or else a subject")
-	case !request.IssuedThrough.IsZero():
-		return invalid("issued_through is for a subject")
+	case !request.IssuedThrough.IsZero(), request.ClocksAgree:
+		return invalid("issued_through and clocks_agree are for a subject")
 	case request.Token != "":
 		// Whoever has a token could revoke it in its own name.
 		grant, err := x.Gate.Keys.VerifyEarly(request.Token)
@@ -164,14 +168,20 @@ func revoked(result revocation.Result, through time.Time) Revoked {
 // maxIssuedAhead bounds for how long a mistyped time can shut a subject out. Nothing takes a revocation back.
 const maxIssuedAhead = 25 * time.Hour
 
-// notASubject matches an account of the limits, a pattern, a token, and what was copied with space around it.
-var notASubject = regexp.MustCompile(`^(subject|owner|token):|\*$|^eyJ[\w-]*\.|^\s|\s$`)
+// notASubject matches an account of the limits, a pattern, a token, and what was copied with space, quotes or a separator around it.
+var notASubject = regexp.MustCompile(`^(subject|owner|token):|\*$|^eyJ[\w-]*\.|^[\pZ"'\p{Pi}\p{Pf},;]|[\pZ"'\p{Pi}\p{Pf},;]$`)
+
+// unseen matches what a file's encoding leaves in a line: a byte-order mark, a control character, or what stands for a byte that is not UTF-8.
+var unseen = regexp.MustCompile(`[\p{Cc}\p{Cf}\x{FFFD}]`)
 
 func revokeSubject(x *exchange, request Revocation) error {
 	now := x.Gate.Keys.Now()
 	switch {
 	case !revocation.Unlimited(x.grant):
 		return problem(http.StatusForbidden, "to revoke a subject needs admin access to all repositories and all refs")
+	case unseen.MatchString(request.Subject) && !request.Exact:
+		return invalid(`nothing was revoked: %+.300q has an invisible character, such as a byte-order mark; save the list as plain UTF-8, `+
+			`or add --exact ("exact" in the API) if its tokens' "sub" has it too`, request.Subject)
 	case notASubject.MatchString(request.Subject) && !request.Exact:
 		return invalid(`nothing was revoked: give the subject alone, as its tokens' "sub" has it, or add --exact ("exact" in the API) if it is written so`)
 	case request.IssuedThrough.After(now.Add(maxIssuedAhead)):
@@ -184,6 +194,9 @@ func revokeSubject(x *exchange, request Revocation) error {
 		return err
 	}
 	least := x.Gate.Keys.Now().Add(revocation.ClockMargin).Unix()
+	if !request.ClocksAgree {
+		least += int64(auth.MaxClockAhead.Seconds())
+	}
 	through := time.Unix(max(least, request.IssuedThrough.Unix()), 0).UTC()
 	result, err := x.Revocations.RevokeSubject(x.ctx, x.grant.Subject, request.Subject, through)
 	if errors.Is(err, revocation.ErrLevel) {
@@ -191,9 +204,10 @@ func revokeSubject(x *exchange, request Revocation) error {
 	} else if err != nil {
 		return err
 	}
-	// A token that is minted after the answer must work.
-	cost.Of(x.ctx).Pause()
-	clock.Sleep(x.ctx, time.Unix(least+1, 0).Sub(x.Gate.Keys.Now()))
+	if request.ClocksAgree { // A token that is minted after the answer must work.
+		cost.Of(x.ctx).Pause()
+		clock.Sleep(x.ctx, time.Unix(least+1, 0).Sub(x.Gate.Keys.Now()))
+	}
 	x.setPosition(result.Position)
 	return x.reply(http.StatusOK, revoked(result, through))
 }

@@ -23,7 +23,7 @@ import (
 const farFuture = 9e18
 
 const (
-	// ClockMargin is how far a minter's clock is taken to be ahead at most, unless a revocation says more.
+	// ClockMargin is how far apart clocks may be that are said to agree.
 	ClockMargin = 2 * time.Second
 	// bySuccession has a ref for each standing of an owner that has been replaced. Of two changes that race, only one can make it.
 	bySuccession = "refs/replaced/"

@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// A silence is what this server knows of an old entry whose server it does not hear. That one may be paused, cut off,
+// or of a release that it cannot call. So its entry is removed only once its address shows that its process has ended.
+type silence struct {
+	version bucket.Version
+	// checked is when the address was last tried. Ended, unless zero, is since when it has shown that.
+	checked, ended time.Time
+	isOver         bool
+}
+
+// abandoned returns the keys of those of some old entries that may be removed.
+func (d *directory) abandoned(ctx context.Context, old []bucket.Info) (keys []string) {
+	silences := make(map[string]*silence, len(old))
+	var checks errgroup.Group
+	checks.SetLimit(maxLocating)
+	for _, info := range old {
+		s := d.silences[info.Key]
+		if s == nil || s.version != info.Version {
+			s = &silence{version: info.Version}
+		}
+		silences[info.Key] = s
+		if time.Since(s.checked) >= d.forgetAfter {
+			checks.Go(func() error { return d.check(ctx, info.Key, s) })
+		}
+	}
+	_ = checks.Wait() // The next listing tries again.
+	d.silences = silences
+	for key, s := range silences {
+		if s.isOver {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (d *directory) check(ctx context.Context, key string, s *silence) error {
+	e, version, err := d.readEntry(ctx, key)
+	if version != s.version {
+		return err
+	}
+	s.checked = time.Now()
+	switch {
+	case err != nil: // It is no server's.
+		s.isOver = true
+	case !d.hasEnded(ctx, e.member()):
+		s.ended = time.Time{}
+		d.roster.log.Warn("a server cannot be heard, so no revocation is confirmed; if it has stopped for good, run: kedge bucket format BUCKET-URL --stopped NAME", "peer", e.Name)
+	default:
+		s.ended = cmp.Or(s.ended, s.checked)
+		// A server of format 8 wrote its entry only once, so its age does not tell for how long it has been dead.
+		s.isOver = e.Format >= wal.Format9 || time.Since(s.ended) >= (abandonedAfter-1)*d.forgetAfter
+	}
+	return nil
+}
+
+// hasEnded reports whether a server's address is refused, or has become another's.
+func (c *Cluster) hasEnded(ctx context.Context, m Member) bool {
+	if slices.ContainsFunc(c.Members(), func(other Member) bool { return other.URL == m.URL && other.Name != m.Name }) {
+		return true
+	}
+	address, err := url.Parse(m.URL)
+	if err != nil {
+		return false
+	}
+	conn, err := c.dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), address.Scheme)))
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// Forget removes the entry of a server that an operator knows to have stopped. One that runs writes it again.
+func Forget(ctx context.Context, b bucket.Bucket, name string) error {
+	if err := b.Delete(ctx, entryKey(name)); err != nil {
+		return fmt.Errorf("delete %s: %w", entryKey(name), err)
+	}
+	return nil
+}
