@@ -72,7 +72,7 @@ func (c *Client) LandAfterChecks(ctx context.Context, repo string, landing Landi
 	if err != nil {
 		return Wait{}, err
 	}
-	return Wait{Position: done.Position, State: "waiting", Source: cmp.Or(done.Source, landing.Source), Target: landing.Target}, nil
+	return Wait{Position: done.Position, State: "waiting", Source: cmp.Or(done.Source, landing.Source), Target: landing.Target, Unchanged: done.Unchanged}, nil
 }
 
 type waits struct {
@@ -88,7 +88,7 @@ func (c *Client) Outcome(ctx context.Context, repo string, w Wait) (Wait, error)
 		}
 		Cursor uint64
 	}
-	for after := w.Position; ; {
+	for after := max(w.Position, 1) - 1; ; { // The event that begins it may end it too.
 		query := url.Values{"ref": {w.Source}, "after": {strconv.FormatUint(after, 10)}, "wait": {"30"}}
 		answer, err := Call[page](ctx, c.about(repo), http.MethodGet, "repos/"+repo+"/events", query, nil)
 		if err != nil {
@@ -96,7 +96,7 @@ func (c *Client) Outcome(ctx context.Context, repo string, w Wait) (Wait, error)
 		}
 		for _, event := range answer.Events {
 			for _, change := range event.Waits {
-				if change.Position == w.Position {
+				if change.Position == w.Position && change.State != "waiting" {
 					return change, nil
 				}
 			}

@@ -38,5 +38,5 @@ func (c *Client) RevertAfterChecks(ctx context.Context, repo string, revert Reve
 	if err != nil {
 		return Wait{}, err
 	}
-	return Wait{Position: done.Position, State: "waiting", Source: done.Source, Target: revert.Target}, nil
+	return Wait{Position: done.Position, State: "waiting", Source: done.Source, Target: revert.Target, Unchanged: done.Unchanged}, nil
 }

@@ -386,6 +386,8 @@
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
 1. [A push that was applied was told that it had lost a race](bugs/fixed/applied-push-called-overtaken.md)
+1. [Asking about a cancelled change landed it](bugs/fixed/asking-lands-a-cancelled-change.md)
+1. [A squash that changed nothing was "not yet landed" for ever](bugs/fixed/asking-never-says-landed.md)
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
 1. [One bad read marked a sound LFS object as damaged](bugs/fixed/bad-read-marks-an-lfs-object.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
@@ -413,6 +415,7 @@
 1. [A command could deny a change that had been made](bugs/fixed/denied-though-made.md)
 1. [A draining server refused right pushes as late copies](bugs/fixed/drain-loses-position.md)
 1. [A revocation does not count a draining server that is cut off](bugs/fixed/draining-server-not-counted.md)
+1. [A dry run passed where the landing was refused](bugs/fixed/dry-run-passes-a-queue.md)
 1. [A new log began over the lost index of an erased repository](bugs/fixed/erased-repository-loses-its-index.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
@@ -421,6 +424,7 @@
 1. [No event said that a push had made a repository](bugs/fixed/first-push-is-no-creation.md)
 1. [A name in a flag was split at its commas](bugs/fixed/flag-split-at-comma.md)
 1. [`'*' --force` copied nothing, and exited with 0](bugs/fixed/forced-pattern-passes-over-a-narrower-mirror.md)
+1. [A fork's change landed after it was force-pushed away](bugs/fixed/fork-change-lands-after-its-source-moved.md)
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/fixed/fork-of-a-forgotten-name-unlisted.md)
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/fixed/git-push-refused-as-a-copy.md) (the contract)
@@ -480,6 +484,7 @@
 1. [A pass succeeds though the copy has lost a file](bugs/fixed/pass-misses-the-copys-loss.md)
 1. [A patch could join two lines, or overwrite a file that it did not match](bugs/fixed/patch-joins-lines.md)
 1. [A patch with no prefixes committed `src/new.py` as `new.py`](bugs/fixed/path-in-another-spelling.md)
+1. [Asking about a change under test replaced it](bugs/fixed/poll-replaces-a-change-under-test.md)
 1. [With --own-connections, right pushes by JGit and go-git were refused](bugs/fixed/position-on-another-connection.md)
 1. [A restore from the backup took a log beyond the backup's positions](bugs/fixed/positions-go-back-on-a-copy.md)
 1. [A purge blamed a fork that did not exist](bugs/fixed/purge-blames-a-missing-fork.md)
@@ -488,6 +493,7 @@
 1. [`mirror --push` left a ref alone after it had been repaired](bugs/fixed/push-mirror-stays-stuck-after-a-repair.md)
 1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
 1. [A push that moves no ref applied twice](bugs/fixed/push-that-moves-no-ref-applies-twice.md)
+1. [An undo of a waiting change was called landed](bugs/fixed/queued-undo-is-called-landed.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [After a recovery, `mirror --push` undid a rollback on the other host](bugs/fixed/recovery-undoes-a-rollback.md)
@@ -537,6 +543,7 @@
 1. [A first push is no creation after an undelete under a used name](bugs/fixed/shifted-past-loses-its-creation.md)
 1. [The start of a record of the commit graph passed for all of it](bugs/fixed/shorter-record-of-another-layer.md)
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
+1. [A waiting revert took out a change that had been brought back](bugs/fixed/stale-revert-undoes-a-reapplied-change.md)
 1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
 1. [A setting that is changed in a stopped cluster takes a position of the lost log](bugs/fixed/stopped-cluster-reuses-a-position.md)
@@ -569,8 +576,12 @@
 1. [`verify` of a parent skipped the files that only its forks needed](bugs/fixed/verify-skips-what-forks-need.md)
 1. [One refused push made `verify` call a lost repository sound](bugs/fixed/verify-sound-after-refused-push.md)
 1. [`verify` called a fork sound whose inherited ref table was lost](bugs/fixed/verify-young-fork.md)
+1. [A view hid an agent's own waiting landing](bugs/fixed/view-hides-own-landing.md)
 1. [Under a view with `|` or `{`, Git said "rejected" of a push that was made](bugs/fixed/view-loses-its-label.md)
 1. [A view in a URL lost its last slash, and showed other agents' branches](bugs/fixed/view-loses-its-slash.md)
+1. [A landing on a branch whose name is not UTF-8 could not be named](bugs/fixed/wait-on-a-branch-not-in-utf8-is-unnamed.md)
+1. [A landing that had waited was dated before its parents](bugs/fixed/waiting-landing-is-backdated.md)
+1. [A revert with nothing to undo waited for ever](bugs/fixed/waiting-revert-of-nothing.md)
 1. [A warm server took a record that the index still had for lost](bugs/fixed/warm-server-and-a-record-in-the-index.md)
 
 #### Security
@@ -699,6 +710,7 @@
 1. [A mapped file that was cut short ended the process](bugs/fixed/cache-cut.md)
 1. [A checkpoint that could not be read was awaited for ever](bugs/fixed/checkpoint-awaited-for-ever.md)
 1. [The copier panicked on a fork of format 4](bugs/fixed/copier-panics-on-a-fork-of-format-4.md)
+1. [`--follow` waited for ever for a landing that was dropped as it began](bugs/fixed/follow-misses-a-drop-at-once.md)
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)
 1. [A primary with a full disk filled the memory of every other server](bugs/fixed/full-disk-fills-peers.md)
 1. [The `gc` of a deleted parent of 32,768 forks seemed to hang](bugs/fixed/gc-of-many-forks.md)
@@ -932,6 +944,7 @@
 1. [A shallow fetch looked for copied files in only one of the client's branches](bugs/fixed/shallow-fetch-sends-copies-again.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
 1. [Stalled API requests kept the disk from their subject's push](bugs/fixed/silent-bodies-keep-the-disk.md)
+1. [An outage of a fork's parent dropped a change for good](bugs/fixed/silent-parent-drops-a-landing.md)
 1. [One silent swap failed `gc`](bugs/fixed/silent-swap-fails-gc.md)
 1. [Pushes are refused as too many after a log has skipped positions](bugs/fixed/skip-counts-as-a-backlog.md)
 1. [A skip could land after its answer, and leave the next change without a verdict](bugs/fixed/skip-lands-after-its-answer.md)

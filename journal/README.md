@@ -79,6 +79,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [No Git request is relayed](decisions/no-relays.md)
 1. [One door to a repository](decisions/one-door.md)
 1. [Only formats 8 and 9 are written, and an older bucket is raised by the first server](decisions/one-format.md)
+1. [One end for each wait, and one judge of landings](decisions/one-judge-of-landings.md)
 1. [One identity for a request, and one table of receipts](decisions/one-table-of-receipts.md)
 1. [One way to commit, as a state machine](decisions/one-way-to-commit.md)
 1. [One place that gives up on storage](decisions/outages.md)

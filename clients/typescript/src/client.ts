@@ -60,8 +60,9 @@ export class Client extends API {
 
   /** Resolves once the landing that began to wait for its checks at a position has landed or been dropped. */
   async outcome(repo: string, source: string, position: number, options: Abortable = {}): Promise<types.Wait> {
-    for await (const event of this.follow(repo, { ...options, after: position, ref: source })) {
-      const wait = event.waits?.find((wait) => wait.position === position);
+    // The event that begins it may end it too.
+    for await (const event of this.follow(repo, { ...options, after: position - 1, ref: source })) {
+      const wait = event.waits?.find((wait) => wait.position === position && wait.state !== "waiting");
       if (wait) return wait;
       if (event.kind === "undelete") break;
     }

@@ -22,6 +22,8 @@ const (
 	parkedRows = "p"
 	// spentRows are by source. See keptsource.go.
 	spentRows = "s"
+	// endRows are by source too. See waitend.go.
+	endRows = "e"
 	// droppedRows are by version and ref.
 	droppedRows = "d"
 	// successorRows are by a landed commit and its [Successor], and have no value.
@@ -197,7 +199,7 @@ func (s *State) setRow(key string, value any) {
 
 // HasForgotten reports whether a row no longer counts, so that a checkpoint may leave it out.
 func (f *Facts) HasForgotten(row refs.Row) bool {
-	if row.Key[:1] == checkRows {
+	if kind := row.Key[:1]; kind == checkRows || kind == endRows {
 		return row.Version <= f.Gate.Reports.Forgotten
 	}
 	if row.Key[:1] == droppedRows {

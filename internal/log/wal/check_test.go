@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/refs"
 )
 
 func gateOf(s *State, required ...RequiredCheck) Entry {
@@ -141,6 +142,12 @@ func TestTheLongestWaitFitsItsRow(t *testing.T) {
 	e := Entry{Actor: actor, Agent: actor, BeginWait: &BeginWait{Wait: Wait{Source: name, Commit: valueA, Branch: name, Order: make([]byte, MaxOrderBytes)}}}
 	if err := e.validate(); err != nil {
 		t.Error(err)
+	}
+	w, longest := e.BeginWait.Wait, git.SHA256.Sum(git.TypeBlob, nil)
+	w.Actor, w.Agent, w.Position = actor, actor, 1<<62
+	w.Commit, w.Undoes, w.LandedAs = longest, longest, longest
+	if size := len(waitKey(name)) + len(must(encoding.Marshal(w))); size > refs.MaxRowBytes {
+		t.Errorf("its row has %d bytes", size)
 	}
 }
 

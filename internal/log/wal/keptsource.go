@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -16,8 +17,13 @@ import (
 const KeptPrefix = "refs/waits/"
 
 // KeptRef returns the name of one. Each holder of a token has its own, so none replaces another's landing.
+// It is in UTF-8, since clients give it back.
 func KeptRef(branch string, commit git.ID, holder string) string {
-	return KeptPrefix + strings.TrimPrefix(branch, "refs/heads/") + "/" + commit.String() + holderSuffix(holder)
+	name := strings.TrimPrefix(branch, "refs/heads/")
+	if !utf8.ValidString(name) {
+		name = strings.ToValidUTF8(name, "_") + holderSuffix(name)
+	}
+	return KeptPrefix + name + "/" + commit.String() + holderSuffix(holder)
 }
 
 func holderSuffix(holder string) string { return fmt.Sprintf("-%.8x", sha256.Sum256([]byte(holder))) }

@@ -70,6 +70,8 @@ type Landed struct {
 	// New is the branch's value after the landing.
 	New     git.ID   `cbor:"12,keyasint,omitzero"`
 	Options []string `cbor:"13,keyasint,omitempty"`
+	// Undoes, from format 10 on, stands for what a revert takes out: a commit, back to a base.
+	Undoes git.ID `cbor:"1200,keyasint,omitzero"`
 }
 
 // A LostStack tells a server that keeps winning the races for a branch that it has a rival.

@@ -189,7 +189,7 @@ func (p *platform) drain() {
 	}
 	p.wantRefs(map[string]git.ID{main: p.tip()})
 	for row := range p.Refs.Rows("", "") {
-		if row.Key[:1] != checkRows {
+		if row.Key[:1] != checkRows && row.Key[:1] != endRows {
 			p.Fatalf("the row %q is left", row.Key)
 		}
 	}

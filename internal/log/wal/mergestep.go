@@ -108,7 +108,7 @@ func (p *Push) applyQueueStep(s *State, e *Entry) (Verdict, error) {
 	for i, m := range q.Passed(q.lengthTo(branch.New)) {
 		if i < len(k.Landed) {
 			w := q.wait(m.Position)
-			event.Landed = append(event.Landed, Landed{Actor: w.Actor, Agent: w.Agent, Source: w.Commit, New: m.New, Options: k.Landed[i].Options})
+			event.Landed = append(event.Landed, Landed{Actor: w.Actor, Agent: w.Agent, Source: w.Commit, New: m.New, Options: k.Landed[i].Options, Undoes: w.Undoes})
 			q.ended = append(q.ended, WaitChange{Wait: w, New: m.New})
 		}
 	}

@@ -93,7 +93,11 @@ func (p *Push) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	v, err := p.attempt(s, e)
 	if err == nil && len(p.Updates) > 0 {
-		s.answer(e, e.Request, Receipt{Verdict: v, New: p.Updates[0].New})
+		receipt := Receipt{Verdict: v, New: p.Updates[0].New}
+		if p.Wait != nil {
+			receipt.NoChange = p.Wait.Wait.noChange()
+		}
+		s.answer(e, e.Request, receipt)
 	}
 	return v, err
 }

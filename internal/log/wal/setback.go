@@ -27,7 +27,9 @@ func (s *State) noteSetbacks(event *Event) {
 	}
 	for _, l := range event.Landed {
 		if !l.Source.IsZero() {
-			hashes = append(hashes, hashName(landingOf(l.Source, event.Updates[0].Name)))
+			for _, name := range l.names(event.Updates[0].Name) {
+				hashes = append(hashes, hashName(landingOf(name, event.Updates[0].Name)))
+			}
 		}
 	}
 	for _, w := range event.Waits {
@@ -41,7 +43,10 @@ func (s *State) noteSetbacks(event *Event) {
 
 // mayHaveSetback reports whether a landing may have had one after a position.
 func (s *State) mayHaveSetback(w Wait, since Position) bool {
-	names := []Update{{Name: rewriteOf(w.Branch)}, {Name: endOfWait(w.Source)}, {Name: landingOf(w.Commit, w.Branch)}}
+	names := []Update{{Name: rewriteOf(w.Branch)}, {Name: endOfWait(w.Source)}}
+	for _, name := range w.names() {
+		names = append(names, Update{Name: landingOf(name, w.Branch)})
+	}
 	return s.Gate.ForgottenSetback > since || len(s.setbacks.after(since, names)) > 0
 }
 

@@ -32,6 +32,24 @@ type Wait struct {
 	Actor    string   `cbor:"5,keyasint,omitempty"`
 	Agent    string   `cbor:"6,keyasint,omitempty"`
 	Position Position `cbor:"7,keyasint,omitempty"`
+
+	// The rest is set from format 10 on. Undoes is as in a [Landed].
+	Undoes git.ID `cbor:"1200,keyasint,omitzero"`
+	// Origin, unless zero, stands for the fork's branch that had the commit. That too has one landing at most.
+	Origin git.ID `cbor:"1201,keyasint,omitzero"`
+	// LandedAs, unless zero, is the commit by which the branch already has the source. No check matters, and a server only ends it.
+	LandedAs git.ID `cbor:"1202,keyasint,omitzero"`
+}
+
+// SourceMoved is a reason for dropping a landing.
+const SourceMoved = "the source has moved, or been deleted"
+
+// noChange is for the receipt of the request that begins it.
+func (w Wait) noChange() *NoChange {
+	if w.LandedAs.IsZero() {
+		return nil
+	}
+	return &NoChange{LandedAs: w.LandedAs}
 }
 
 // MaxOrderBytes bounds [Wait.Order], so that the longest names fit in a row beside it.
@@ -160,7 +178,9 @@ func (q Waits) end(event *Event, how WaitChange) error {
 		return err
 	}
 	s.Refs.DeleteRow(waitKey(how.Source), uint64(s.Position))
-	s.Refs.DeleteRow(commitKey(how.Commit)+positionKey(how.Position), uint64(s.Position))
+	for _, name := range how.names() {
+		s.Refs.DeleteRow(commitKey(name)+positionKey(how.Position), uint64(s.Position))
+	}
 	s.Refs.DeleteRow(branchKey(how.Branch)+positionKey(how.Position), uint64(s.Position))
 	s.Gate.WaitCounts.All--
 	how.Order = nil
@@ -179,6 +199,8 @@ func (q Waits) judge(event *Event, w Wait) error {
 	switch {
 	case err != nil:
 		return err
+	case !w.LandedAs.IsZero():
+		return q.setReady(w, true)
 	case code == ChecksFailed:
 		return q.end(event, WaitChange{Wait: w, Reason: "a check has failed: " + name})
 	case !settings.HasQueue(w.Branch):
@@ -196,7 +218,7 @@ func (q Waits) judge(event *Event, w Wait) error {
 func (q Waits) follow(event *Event, u Update) error {
 	w, err := q.Get(u.Name)
 	if err == nil && w.Position != 0 && u.New != w.Commit {
-		err = q.end(event, WaitChange{Wait: w, Reason: "the source has moved, or been deleted"})
+		err = q.end(event, WaitChange{Wait: w, Reason: SourceMoved})
 	}
 	if rewritten := u.Forced || u.New.IsZero(); err != nil || !rewritten {
 		return err
@@ -237,18 +259,20 @@ func (q Waits) review(event *Event) error {
 	return err
 }
 
-// endLanded ends the landings whose commits other requests have landed. They could otherwise land again, over a revert.
+// endLanded ends the landings whose changes other requests have landed. They could otherwise land again, over a revert.
 func (q Waits) endLanded(event *Event) error {
 	for i := 0; i < len(event.Landed) && q.state.Gate.WaitCounts.All > 0; i++ {
 		l := event.Landed[i]
-		waits, err := q.named(commitKey(l.Source), "", maxWaitsOnCommit)
-		for _, w := range waits {
-			if err == nil && w.Branch == event.Updates[0].Name {
-				err = q.end(event, WaitChange{Wait: w, New: l.New})
+		for _, name := range l.names(event.Updates[0].Name) {
+			waits, err := q.Of(name)
+			for _, w := range waits {
+				if err == nil && w.Branch == event.Updates[0].Name {
+					err = q.end(event, WaitChange{Wait: w, New: l.New})
+				}
 			}
-		}
-		if err != nil {
-			return err
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -290,6 +314,9 @@ func (s *State) accept(e *Entry, event Event) (Verdict, error) {
 		}
 		s.noteSetbacks(&event)
 	}
+	if e.Format >= Format10 {
+		s.recordEnds(&event)
+	}
 	s.record(e, event)
 	return verdict(Accepted)
 }
@@ -306,7 +333,8 @@ type BeginWait struct {
 
 func (b *BeginWait) valid(e *Entry) bool {
 	w := b.Wait
-	return !w.Commit.IsZero() && e.fitsRow(2*len(w.Source)+len(w.Branch)+len(w.Order))
+	isOfFormat10 := !cmp.Or(w.Undoes, w.Origin, w.LandedAs).IsZero()
+	return !w.Commit.IsZero() && (e.Format >= Format10 || !isOfFormat10) && e.fitsRow(2*len(w.Source)+len(w.Branch)+len(w.Order))
 }
 
 func (b *BeginWait) apply(s *State, e *Entry) (Verdict, error) {
@@ -318,7 +346,7 @@ func (b *BeginWait) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	v, err := b.attempt(s, e)
 	if err == nil {
-		s.answer(e, e.Request, Receipt{Verdict: v})
+		s.answer(e, e.Request, Receipt{Verdict: v, NoChange: b.Wait.noChange()})
 	}
 	return v, err
 }
@@ -342,9 +370,9 @@ func (b *BeginWait) begin(s *State, e *Entry, event *Event) error {
 	q, w := s.Waits(), b.Wait
 	w.Actor, w.Agent = e.Actor, e.Agent
 	w.Position = s.Position
-	earlier, err := q.Get(w.Source)
-	if err == nil && earlier.Position != 0 {
-		err = q.end(event, WaitChange{Wait: earlier, Reason: "a later landing of the source has replaced it"})
+	replaced, err := q.Replaced(w)
+	for i := 0; i < len(replaced) && err == nil; i++ {
+		err = q.end(event, WaitChange{Wait: replaced[i], Reason: "a later landing of the source has replaced it"})
 	}
 	if err == nil && s.Gate.WaitCounts.Spent > 0 {
 		_, err = q.unspend(w.Source)
@@ -353,7 +381,9 @@ func (b *BeginWait) begin(s *State, e *Entry, event *Event) error {
 		return err
 	}
 	s.setRow(waitKey(w.Source), w)
-	s.setRow(commitKey(w.Commit)+positionKey(w.Position), w.Source)
+	for _, name := range w.names() {
+		s.setRow(commitKey(name)+positionKey(w.Position), w.Source)
+	}
 	s.setRow(branchKey(w.Branch)+positionKey(w.Position), w.Source)
 	s.Gate.WaitCounts.All++
 	if s.Gate.WaitCounts.Marker == "" {
@@ -367,8 +397,15 @@ func (b *BeginWait) begin(s *State, e *Entry, event *Event) error {
 // check is given the value that the source has, or is about to have.
 func (b *BeginWait) check(s *State, e *Entry, source git.ID) (Code, error) {
 	w := b.Wait
-	earlier, errEarlier := s.Waits().Get(w.Source)
-	rivals, errRivals := s.Waits().count(commitKey(w.Commit))
+	replaced, errEarlier := s.Waits().Replaced(w)
+	var (
+		rivals    int
+		errRivals error
+	)
+	for _, name := range w.names() {
+		n, err := s.Waits().count(commitKey(name))
+		rivals, errRivals = max(rivals, n), cmp.Or(errRivals, err)
+	}
 	checks, _, errChecks := s.Checks().Judge(w.Branch, w.Commit)
 	marked := s.Gate.WaitCounts.Marker != "" || (b.Marker != "" && e.Generation == s.Generation)
 	switch err := cmp.Or(errEarlier, errRivals, errChecks); {
@@ -378,11 +415,11 @@ func (b *BeginWait) check(s *State, e *Entry, source git.ID) (Code, error) {
 		return Stale, nil
 	case source != w.Commit:
 		return Moved, nil
-	case earlier.Position > e.Since:
+	case slices.ContainsFunc(replaced, func(earlier Wait) bool { return earlier.Position > e.Since }):
 		return Superseded, nil
 	case !e.Format.Legacy().NoSetbacks && s.mayHaveSetback(w, e.Since):
 		return Stale, nil
-	case checks == ChecksFailed:
+	case checks == ChecksFailed && w.LandedAs.IsZero():
 		return checks, nil
 	case rivals >= maxWaitsOnCommit:
 		return Full, nil
@@ -390,7 +427,7 @@ func (b *BeginWait) check(s *State, e *Entry, source git.ID) (Code, error) {
 	return Accepted, nil
 }
 
-// DropWait drops the landing that began to wait at a position.
+// DropWait drops the landing that began to wait at a position. With no reason, it ends one that has [Wait.LandedAs].
 type DropWait struct {
 	Source   string   `cbor:"1,keyasint"`
 	Position Position `cbor:"2,keyasint"`
@@ -407,8 +444,15 @@ func (d *DropWait) apply(s *State, e *Entry) (Verdict, error) {
 	case w.Position == 0 || w.Position != d.Position:
 		return verdict(Outdated)
 	}
-	event := Event{Kind: EventWait}
-	if err := s.Waits().end(&event, WaitChange{Wait: w, Reason: d.Reason}); err != nil {
+	event, how := Event{Kind: EventWait}, WaitChange{Wait: w, Reason: d.Reason}
+	if d.Reason == "" && !w.LandedAs.IsZero() {
+		branch, _, err := s.Refs.Get(w.Branch)
+		if err != nil {
+			return Verdict{}, err
+		}
+		how.New = branch.ID
+	}
+	if err := s.Waits().end(&event, how); err != nil {
 		return Verdict{}, err
 	}
 	return s.accept(e, event)

@@ -54,7 +54,9 @@ type Repository struct {
 	ctx   context.Context
 	fetch wal.ReadFile
 	// view is the refs that are shown beside the default branch.
-	view        auth.View
+	view auth.View
+	// grant is nil if the caller has no token.
+	grant       *auth.Grant
 	objects     *pack.Set
 	parsedBytes int
 	// keptBytes is the memory of the items that have been returned, and textBytes the length of their names and text.
@@ -95,7 +97,7 @@ func read(ctx context.Context, caller *access.Caller, take replica.Source, at wa
 
 // open returns the latest position of a snapshot, which the caller must release.
 func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
-	return &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.Shown()}
+	return &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.Shown(), grant: caller.Grant}
 }
 
 func rewind(r *Repository, at wal.Position) error {

@@ -3,12 +3,14 @@ package browse
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -70,12 +72,15 @@ type Wait struct {
 	// Unchanged says that the target already had the change, and stayed at New.
 	Unchanged bool   `json:"unchanged,omitempty"`
 	Reason    string `json:"reason,omitempty"`
+
+	ExactSource []byte `json:"source_base64,omitzero"`
+	ExactTarget []byte `json:"target_base64,omitzero"`
 }
 
 func waitOf(w wal.WaitChange) Wait {
 	shown := Wait{
 		Position: w.Position, State: "waiting", Source: w.Source, Commit: w.Commit, Target: w.Branch,
-		Actor: w.Actor, Agent: w.Agent, New: w.New, Reason: w.Reason,
+		Actor: w.Actor, Agent: w.Agent, New: w.New, Reason: w.Reason, ExactSource: charset.Exact(w.Source), ExactTarget: charset.Exact(w.Branch),
 	}
 	if w.Reason != "" {
 		shown.State = "dropped"
@@ -87,11 +92,11 @@ func waitOf(w wal.WaitChange) Wait {
 
 // Waits returns a page of the landings that are waiting, in order of source, and whether there are more.
 func (r *Repository) Waits(prefix, after string, limit int) (page []Wait, more bool, _ error) {
-	for w, err := range cost.Each(r.ctx, r.Now.Waits().Scan(max(prefix, cmp.Or(r.view.Name, r.view.Prefix)), after)) {
+	for w, err := range cost.Each(r.ctx, r.scanWaits(prefix, after)) {
 		switch {
 		case err != nil:
 			return nil, false, err
-		case !r.shows(w.Source) || !strings.HasPrefix(w.Source, prefix):
+		case !r.showsWait(w.Source):
 			continue
 		case len(page) == limit:
 			return page, true, nil
@@ -111,6 +116,32 @@ func (r *Repository) Waits(prefix, after string, limit int) (page []Wait, more b
 	return page, false, nil
 }
 
+// scanWaits yields those under a prefix that are in the view's folder, or in that of the caller's own kept sources.
+func (r *Repository) scanWaits(prefix, after string) iter.Seq2[wal.Wait, error] {
+	folders := []string{cmp.Or(r.view.Name, r.view.Prefix), wal.KeptPrefix}
+	slices.Sort(folders)
+	if strings.HasPrefix(folders[1], folders[0]) {
+		folders = folders[:1]
+	}
+	return func(yield func(wal.Wait, error) bool) {
+		for _, folder := range folders {
+			if !strings.HasPrefix(folder, prefix) && !strings.HasPrefix(prefix, folder) {
+				continue
+			}
+			for w, err := range r.Now.Waits().Scan(max(prefix, folder), after) {
+				if !yield(w, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// showsWait reports whether the caller sees the landing of a source. No view hides its own.
+func (r *Repository) showsWait(source string) bool {
+	return r.shows(source) || (r.grant != nil && wal.IsKeptFor(source, r.grant.Holder()))
+}
+
 // offerChecks adds what is wanted of an event's check and waits, and reports whether there was any. A check
 // concerns no ref, so it is only for those who want all.
 func (p *EventPage) offerChecks(shown *Event, e wal.Event) bool {
@@ -122,8 +153,7 @@ func (p *EventPage) offerChecks(shown *Event, e wal.Event) bool {
 		p.textBytes += itemBytes + len(check.Name) + len(check.URL)
 	}
 	for _, w := range e.Waits {
-		wanted := p.Wants(w.Source) || (p.Wants(w.Branch) && p.shows(w.Source))
-		if wanted && len(shown.Waits) < push.MaxUpdates {
+		if p.wantsWait(w.Wait) && len(shown.Waits) < push.MaxUpdates {
 			wait := waitOf(w)
 			movedTarget := func(l wal.Landed) bool { return l.Source == w.Commit }
 			wait.Unchanged = !w.New.IsZero() && !slices.ContainsFunc(e.Landed, movedTarget)
@@ -135,4 +165,9 @@ func (p *EventPage) offerChecks(shown *Event, e wal.Event) bool {
 	return shown.Check != nil || len(shown.Waits) > 0
 }
 
-func (p *EventPage) shows(ref string) bool { return p.repo == nil || p.repo.shows(ref) }
+func (p *EventPage) wantsWait(w wal.Wait) bool {
+	if p.repo == nil {
+		return p.Wants(w.Source) || p.Wants(w.Branch)
+	}
+	return p.Wants(w.Source) || (p.repo.showsWait(w.Source) && (p.Wants(w.Branch) || p.ref == "" || wal.Matches(p.ref, w.Source)))
+}

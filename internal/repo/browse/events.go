@@ -103,8 +103,9 @@ type EventPage struct {
 	// Through is the position of the last event that was offered.
 	Through                     wal.Position
 	updates, textBytes, scanned int
-	// repo, unless nil, has the reader's view.
+	// repo, unless nil, has the reader's view, and ref is that of its query.
 	repo *Repository
+	ref  string
 }
 
 // Full reports whether no more events should be offered.
@@ -144,7 +145,7 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	p.updates += kept
 	options := slices.Clone(e.Options)
 	for _, l := range e.Landed {
-		event.Landings = append(event.Landings, Landing(l))
+		event.Landings = append(event.Landings, Landing{l.Actor, l.Agent, l.RequestName, l.Source, l.New, l.Options})
 		options = append(options, l.Options...)
 		p.updates++
 	}
@@ -226,7 +227,7 @@ type EventQuery struct {
 // Events returns a page of events. If it is full there may be more, beyond the
 // position that it went through.
 func (r *Repository) Events(q EventQuery) (*EventPage, error) {
-	page := &EventPage{repo: r, Actor: q.Actor, Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
+	page := &EventPage{repo: r, ref: q.Ref, Actor: q.Actor, Limit: q.Limit, Shown: q.Shown, Skip: q.Skip, Wants: func(ref string) bool {
 		if ref == q.Ref && strings.HasPrefix(ref, wal.KeptPrefix) {
 			return true // Whatever its view, a landing's sender has been told this name.
 		}

@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -37,8 +38,10 @@ func (k *stack) inheritedOf(d *draft, o *order, p parting) (_ successors, isWhol
 			lacks, err = k.lacksRows(s, d, p)
 			return err
 		})
-		if err != nil { // What ails a parent is no fault of this repository's.
-			return found, false, context.Cause(k.ctx)
+		if errors.Is(err, errParentIsGone) {
+			return found, false, nil
+		} else if err != nil {
+			return nil, false, cmp.Or(context.Cause(k.ctx), unreadable("the fork's parent", err))
 		}
 	}
 	o.inherited = found
@@ -66,7 +69,9 @@ func (k *stack) withParent(ancestors []wal.Ancestor, use func(*wal.State) error)
 	}
 	r := k.replicas.Open(parent.Repo)
 	defer r.Close()
-	return r.WithSnapshot(k.ctx, r.Confirm, nil, func(s *replica.Snapshot) error {
+	ctx, cancel := context.WithTimeout(k.ctx, maxOthersTime)
+	defer cancel()
+	return r.WithSnapshot(ctx, r.Confirm, nil, func(s *replica.Snapshot) error {
 		line := s.Lineage()
 		i := slices.IndexFunc(line, func(a wal.Ancestor) bool { return a.Incarnation == parent.Incarnation })
 		if s.Life != wal.Alive || i < 0 || line[i].Through < parent.Through {

@@ -1,7 +1,7 @@
 // Package land merges changes into a branch on the server, so that those who want to
 // change one branch need not race each other. A landing takes these steps:
 //
-//  1. Its receiver checks its objects, and tries it on the branch as it is (Do). That is where
+//  1. Its receiver checks its objects, and tries it on the branch as it is (judge.go). That is where
 //     its sender pays for the work, and where most refusals and every dry run end.
 //  2. The receiver gives it an id, and sends it to the branch's stacker (send.go).
 //  3. The stacker merges all the landings that are waiting, each onto the one before (stack.go), and
@@ -92,7 +92,9 @@ type Change struct {
 	// Message, Author and Committer are for the commits that the server makes, and may be empty.
 	Message           string
 	Author, Committer git.Ident
-	Edits             []compose.Edit
+	// Undated says that the sender gave the committer no time, so each commit has that at which it is made. It is set from format 10 on.
+	Undated bool `cbor:",omitempty"`
+	Edits   []compose.Edit
 	// Base, unless zero, is the tree that Edits were made against. They may touch nothing that has changed since.
 	Base git.ID
 	// Patch, unless empty, made the first Patched of Edits from Base. If those paths have changed it is applied again, and the rest overwrite.
@@ -121,6 +123,12 @@ type Request struct {
 	// source. It is empty if the request brings its source, which then gets a [wal.KeptRef].
 	Waits      bool
 	WaitingRef string
+	// Fork, unless nil, is the branch of From whose value is the source. A landing that waits is dropped if that moves.
+	Fork *ForkBranch
+	// Again, unless zero, is the position of the wait that a push is to follow. See question.go.
+	Again wal.Position
+	// undoes is as in a [wal.Landed].
+	undoes git.ID
 	// Since, unless zero, is the earliest position that is known for the request, and Arrived is when this server got it. See late.go.
 	Since   wal.Position
 	Arrived time.Time
@@ -240,6 +248,9 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	if err := cmp.Or(err, push.CheckOptions(r.Options)); err != nil {
 		return result, err
 	}
+	if t.Format() < wal.Format10 {
+		r.Undated, r.Fork, r.undoes = false, nil, git.ID{}
+	}
 	offer, err := l.receive(ctx, t, r)
 	if err != nil {
 		return result, err
@@ -253,39 +264,36 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	}
 	var (
 		adds     int64
-		isRepeat bool
+		landedAs git.ID
+		asks     bool
 	)
-	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) error {
-		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s), r.checkRoomForCandidates(s)); err != nil {
+	err = t.WithSnapshot(ctx, t.Recent, nil, func(s *replica.Snapshot) (err error) {
+		if err := cmp.Or(r.checkHash(s), r.checkNamesNoRef(s)); err != nil {
 			return err
 		}
-		k, err := l.try(ctx, t, s, o, r)
+		if result, asks, err = l.answerQuestion(ctx, s, o, r); asks || err != nil {
+			return err
+		}
+		if err := r.checkRoomForCandidates(s); err != nil {
+			return err
+		}
+		k, err := l.judge(ctx, t, s, o, r, r.DryRun)
 		if err == nil {
 			result = Result{Position: s.Position, Tree: k.tip.Tree, NoChange: k.last.noChange}
 			adds = k.bytes
-			err = k.requireLFS(ctx, t, r)
-		}
-		if err == nil {
-			isRepeat, err = r.answerRepeatedWait(s, &result)
+			landedAs = k.last.landedAs()
 		}
 		return err
 	})
-	if err != nil || r.DryRun || isRepeat {
+	// The API's requests to wait are always logged, since they may have keys.
+	if err != nil || r.DryRun || asks || (r.Waits && r.PushedTo != "" && !landedAs.IsZero()) {
 		return result, err
 	}
 	endTrial(ctx)
-	options := push.OptionBytes(r.Options)
 	if r.Waits {
-		result = Result{ID: r.Source}
-		if r.WaitingRef == "" {
-			adds = 0 // Its objects are charged for as a push's are.
-		}
-		err = t.Charge(ctx, adds+options+int64(len(r.WaitingRef)+len(r.Message)), func() (err error) {
-			result.Position, err = l.beginWait(ctx, t, o, r, offer)
-			return err
-		})
-		return result, err
+		return l.chargeAndWait(ctx, t, o, r, offer, adds, landedAs)
 	}
+	options := push.OptionBytes(r.Options)
 	send := func(o *order, offer *push.Offer) (*wal.Receipt, error) {
 		return l.sendOffer(ctx, t, o, offer, adds, options)
 	}
@@ -304,8 +312,7 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 	phase.Of(ctx).Note(slog.Uint64("position", uint64(receipt.Verdict.Position)))
 	// Below format 9 the log does not say, and the trial's word stands. So it does for a repeat, whose stacker may have yet
 	// to learn of a raise: only a rewrite of the branch could have let that land, and it would then have been refused.
-	isRepeat = result.NoChange != nil && !result.NoChange.LandedAs.IsZero()
-	if receipt.NoChange != nil || (t.Format() >= wal.Format9 && !isRepeat) {
+	if receipt.NoChange != nil || (t.Format() >= wal.Format9 && landedAs.IsZero()) {
 		result.NoChange = receipt.NoChange
 	}
 	return Result{Position: receipt.Verdict.Position, ID: receipt.New, NoChange: result.NoChange}, nil
@@ -378,6 +385,7 @@ func (l *Lander) complete(r *Request) (err error) {
 	}
 	if r.Committer == nil {
 		r.Committer, err = compose.Ident(compose.DefaultName(r.Grant.Subject), "", l.Now().UTC())
+		r.Undated = true
 	}
 	return explain(err)
 }
@@ -407,36 +415,6 @@ func (l *Lander) receive(ctx context.Context, t Target, r Request) (*push.Offer,
 		return nil, nil
 	}
 	return push.Receive(ctx, t, push.Request{Actor: r.Grant.Subject, Pack: r.Pack, Limits: l.Limits, Progress: r.Progress}, r.Source)
-}
-
-// try returns a stack of one landing, or its refusal. Only a dry run checks the objects that it makes.
-func (l *Lander) try(ctx context.Context, t push.Target, s *replica.Snapshot, o *order, r Request) (*stack, error) {
-	if s.Life != wal.Alive {
-		return nil, refusal(wal.NoRepository)
-	}
-	switch code, err := s.AdmitLanding(o.Branch, &o.Landing); {
-	case err != nil:
-		return nil, err
-	case code != wal.Repeated && !o.Landing.Administers && s.Settings.IsFullAlias(o.Branch):
-		return nil, refusal(wal.ProtectedFromShadow)
-	case (code == wal.ChecksPending || code == wal.Queued) && r.Waits:
-	case code == wal.Queued && r.DryRun:
-	case code == wal.ChecksPending || code == wal.ChecksFailed:
-		return nil, checksRefusal(s.State, o)
-	case code != wal.Accepted:
-		return nil, refusal(code)
-	}
-	if err := o.catchUp(ctx, s); err != nil {
-		return nil, err
-	}
-	k, err := l.newStack(ctx, s, o.Branch)
-	if err != nil {
-		return nil, err
-	}
-	if r.DryRun {
-		k.check = l.checker(ctx, &at{Target: t, snapshot: s})
-	}
-	return k, k.add(o)
 }
 
 // Contended reports whether landings have just changed a branch, or have failed to. A push would then lose a race, or make them lose another.

@@ -32,15 +32,19 @@ func (l *Lander) LandedAs(ctx context.Context, s *replica.Snapshot, objects *pac
 	if err != nil || k.tip.id.IsZero() {
 		return git.ID{}, err
 	}
-	d := newDraft(ctx, k.snapshot.ObjectHash, k.stored, objects, nil)
-	p, err := k.part(d, source)
+	return k.landingOf(newDraft(ctx, k.snapshot.ObjectHash, k.stored, objects, nil), &order{Change: Change{Source: source}})
+}
+
+// landingOf is landedAs for a source that the branch's history may have itself.
+func (k *stack) landingOf(d *draft, o *order) (git.ID, error) {
+	p, err := k.part(d, o.Source)
 	switch {
 	case err != nil:
 		return git.ID{}, err
 	case len(p.own) == 0:
-		return source, nil
+		return o.Source, nil
 	}
-	return k.landedAs(d, new(order), p)
+	return k.landedAs(d, o, p)
 }
 
 // landedAs returns the commit by which the branch has an order's source, or zero. It refuses a source that only builds

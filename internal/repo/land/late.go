@@ -76,7 +76,7 @@ func (o *order) races() bool {
 }
 
 // checkStillMeant refuses a landing that is to wait, for any event up to a snapshot that would have dropped it.
-func (o *order) checkStillMeant(ctx context.Context, s *replica.Snapshot, r Request) error {
+func (o *order) checkStillMeant(ctx context.Context, s *replica.Snapshot, r Request, w wal.Wait) error {
 	switch err := o.catchUp(ctx, s); {
 	case err != nil:
 		return err
@@ -87,11 +87,14 @@ func (o *order) checkStillMeant(ctx context.Context, s *replica.Snapshot, r Requ
 	case s.Gate.WaitCounts.Marker == "" || s.Changed <= r.Since:
 		return nil
 	}
+	hasSameSource := func(other wal.WaitChange) bool {
+		return other.Source == w.Source || (other.Origin == w.Origin && !w.Origin.IsZero())
+	}
 	for event, err := range history.After(ctx, s.State, s.ReadFile, max(r.Since+1, s.Born)-1) {
 		if err != nil {
 			return o.explainExpiry(err)
 		}
-		if slices.ContainsFunc(event.Waits, func(w wal.WaitChange) bool { return w.Source == r.WaitingRef }) {
+		if slices.ContainsFunc(event.Waits, hasSameSource) {
 			return refusal(wal.Superseded)
 		}
 	}
@@ -161,8 +164,11 @@ func (o *order) overwrites(objects compose.Reader, trees []git.ID) (bool, error)
 	return false, nil
 }
 
-// checkStacked leaves edits for the next stack if an earlier landing of this one overtakes them. The events will then show that.
+// checkStacked leaves edits or a revert for the next stack if an earlier landing of this one overtakes them. The events will then show that.
 func (k *stack) checkStacked(o *order) error {
+	if k.undone[o.Landing.Undoes] {
+		return errNotNow
+	}
 	if o.Strategy != Edit || o.Checked == 0 || o.races() {
 		return nil
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 
 	"kedge.dev/kedge/internal/git"
-	"kedge.dev/kedge/internal/propose"
-	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -70,27 +68,4 @@ func (s searched) Read(id git.ID) (git.Type, []byte, error) {
 		err = push.ErrSearchTooLarge
 	}
 	return kind, body, err
-}
-
-// lacksLFS says why a waiting landing would now be refused for an LFS object, if it would. Its target's rules may have changed
-// since it was tried. Any other fault of the landing is left to its stacker.
-func (l *Lander) lacksLFS(ctx context.Context, p *propose.Proposer, o *order, r Request) (reason string, _ error) {
-	ctx, done := l.TakeTurns(ctx, branch{repo: o.Repo}.owner(), "orders")
-	defer done()
-	err := p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
-		k, err := l.try(ctx, p, s, o, r)
-		tried := err == nil
-		if tried {
-			err = k.requireLFS(ctx, p, r)
-		}
-		refused, ok := errors.AsType[*Refusal](err)
-		if !ok {
-			return err
-		}
-		if tried {
-			reason = refused.Reason
-		}
-		return nil
-	})
-	return reason, err
 }

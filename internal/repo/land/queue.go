@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
@@ -159,24 +161,31 @@ func (k *step) obstacleTo(u wal.Update) (string, error) {
 	return k.snapshot.Refs.Conflict(u.Name, "")
 }
 
-// land moves the branch to the last of some members, unless one's token has ended. It then only drops those.
-func (k *step) land(members wal.Members) error {
+// land moves the branch to the last of some members, unless some may no longer land. It then only drops those.
+func (k *step) land(members wal.Members) (err error) {
 	if code, _, err := k.snapshot.Checks().Judge(k.queue.Branch, members.Commit()); code != wal.Accepted || err != nil {
 		return err // The reports have been forgotten, which an empty step makes the queue notice.
 	}
-	for _, m := range members {
-		w, err := k.snapshot.Waits().At(k.queue.Branch, m.Position)
-		if err != nil {
+	waits := make([]wal.Wait, len(members))
+	for i, m := range members {
+		if waits[i], err = k.snapshot.Waits().At(k.queue.Branch, m.Position); err != nil {
 			return err
 		}
-		r, reason, err := k.resume(k.ctx, k.snapshot.Repo, w)
-		if err != nil {
+	}
+	undone := map[git.ID]bool{}
+	for _, t := range k.resume(k.ctx, k.snapshot.Repo, waits...) {
+		if t.err == nil && undone[t.Undoes] {
+			t.err = unlandable("another revert of the commit is ahead of it")
+		}
+		if reason, err := reasonOf(t.err); err != nil {
 			return err
 		} else if reason != "" {
-			k.Ended = append(k.Ended, wal.Ending{Position: w.Position, Reason: reason})
+			k.Ended = append(k.Ended, wal.Ending{Position: t.Position, Reason: reason})
+			continue
 		}
-		k.Landed = append(k.Landed, wal.QueuedLanding{Position: w.Position, Options: r.Options})
-		k.grants = append(k.grants, r.Grant)
+		undone[t.Undoes] = !t.Undoes.IsZero()
+		k.Landed = append(k.Landed, wal.QueuedLanding{Position: t.Position, Options: t.request.Options})
+		k.grants = append(k.grants, t.request.Grant)
 	}
 	if len(k.Ended) > 0 {
 		k.Landed, k.grants = nil, nil
@@ -198,14 +207,14 @@ func (k *step) build() (failure error) {
 		return err
 	}
 	begun := time.Now()
-	for _, w := range free {
-		err := k.add(candidate, w)
+	for t := range k.turnsOf(free) {
+		err := k.add(candidate, t)
 		if err := cost.Check(k.ctx); err != nil {
 			return err
 		}
 		// It may be this change's alone, such as a key that this server has yet to be given. The change stays free.
 		failure = errors.Join(failure, err)
-		if len(k.Added) == wal.MaxMembers || candidate.bytes > maxStackBytes || time.Since(begun) > maxBuildTime {
+		if len(k.Added) == wal.MaxMembers || candidate.bytes > maxStackBytes || (err == nil && time.Since(begun) > maxBuildTime) {
 			break
 		}
 	}
@@ -214,6 +223,19 @@ func (k *step) build() (failure error) {
 		return nil
 	}
 	return failure
+}
+
+// turnsOf resumes landings a candidate's worth at a time.
+func (k *step) turnsOf(waits []wal.Wait) iter.Seq[turn] {
+	return func(yield func(turn) bool) {
+		for some := range slices.Chunk(waits, wal.MaxMembers) {
+			for _, t := range k.resume(k.ctx, k.snapshot.Repo, some...) {
+				if !yield(t) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (k *step) stackOn(commit git.ID) (*stack, error) {
@@ -225,52 +247,28 @@ func (k *step) stackOn(commit git.ID) (*stack, error) {
 }
 
 // add decides one change. Only what the branch itself says of it is final, since the chain may yet fail.
-func (k *step) add(candidate *stack, w wal.Wait) error {
-	r, reason, err := k.resume(k.ctx, k.snapshot.Repo, w)
-	if err != nil {
+func (k *step) add(candidate *stack, t turn) error {
+	var alone *stack
+	o := k.orderOf(k.snapshot.Repo, t)
+	if t.err == nil {
+		alone, t.err = k.judge(k.ctx, k.target, k.snapshot, o, t.request, k.thorough)
+	}
+	if reason, err := reasonOf(t.err); err != nil {
 		return err
-	}
-	o, isLanded := k.newOrder(k.snapshot.Repo, r), false
-	o.Landing.Actor = w.Actor
-	if reason == "" {
-		isLanded, err = k.tryAlone(o, r)
-	}
-	if refused, ok := errors.AsType[*Refusal](err); ok {
-		reason, err = refused.text(), nil
-	}
-	if err != nil {
-		return err
-	} else if reason != "" || isLanded {
-		k.Ended = append(k.Ended, wal.Ending{Position: w.Position, Reason: reason})
+	} else if reason != "" || alone.last.noChange != nil {
+		k.Ended = append(k.Ended, wal.Ending{Position: t.Position, Reason: reason})
 		return nil
 	}
 	before := candidate.tip.id
-	err = candidate.add(o)
+	err := candidate.add(o)
 	switch _, isRefusal := errors.AsType[*Refusal](err); {
 	case err != nil && !isRefusal && !errors.Is(err, errNotNow):
 		return err
 	case candidate.tip.id == before:
-		k.Parked = append(k.Parked, w.Position)
+		k.Parked = append(k.Parked, t.Position)
 	default:
-		k.Added = append(k.Added, wal.Member{Position: w.Position, New: candidate.tip.id, IsSource: candidate.tip.id == w.Commit})
+		k.Added = append(k.Added, wal.Member{Position: t.Position, New: candidate.tip.id, IsSource: candidate.tip.id == t.Commit})
 		k.Successors = append(k.Successors, candidate.last.made...)
 	}
 	return nil
-}
-
-// tryAlone returns the refusal that a change would get on the branch as it is, or whether that already has it.
-func (k *step) tryAlone(o *order, r Request) (isLanded bool, _ error) {
-	if code, err := k.snapshot.AdmitLanding(o.Branch, &o.Landing); err != nil {
-		return false, err
-	} else if code != wal.Queued {
-		return false, refusal(code)
-	}
-	alone, err := k.stackOn(k.update.Old)
-	if err == nil {
-		err = alone.add(o)
-	}
-	if err != nil {
-		return false, err
-	}
-	return alone.last.noChange != nil, alone.requireLFS(k.ctx, k.target, r)
 }

@@ -66,6 +66,7 @@ func (l *Lander) makeRevert(ctx context.Context, t Target, r *Request) error {
 		if err == nil {
 			r.Strategy, r.Source, r.Pack = Rebase, next.id, bytes.NewReader(data)
 			r.Options = append(slices.Clip(r.Options), revertOption+undone.id.String())
+			r.undoes = wal.OnBranch(undone.id, "since "+base.id.String())
 		}
 		return err
 	})

@@ -78,7 +78,7 @@ type order struct {
 
 func (l *Lander) newOrder(repo wal.Repo, r Request) *order {
 	return &order{Repo: repo, Change: r.Change, Grant: r.Grant, Checked: r.Since, began: r.Arrived, lateAfter: l.LateAfter, Landing: wal.Landing{
-		Accounts: r.Accounts, Administers: r.Administers, Request: r.Identity, Landed: wal.Landed{Source: r.Source, Options: r.Options},
+		Accounts: r.Accounts, Administers: r.Administers, Request: r.Identity, Landed: wal.Landed{Source: r.Source, Options: r.Options, Undoes: r.undoes},
 	}}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -41,6 +42,7 @@ type stack struct {
 	ctx      context.Context
 	snapshot *replica.Snapshot
 	replicas *propose.Set
+	now      func() time.Time
 	// stored is the snapshot's objects, and uploaded.
 	stored *pack.Set
 	branch string
@@ -56,6 +58,8 @@ type stack struct {
 	trees []git.ID
 	// merged is the commits that the stack has added to the history.
 	merged map[git.ID]bool
+	// undone has the [wal.Landed.Undoes] of its reverts.
+	undone map[git.ID]bool
 	// successors is what its squashes and rebases have made, and last is what its latest landing did.
 	successors successors
 	last       outcome
@@ -81,6 +85,9 @@ type outcome struct {
 	// noChange is nil unless the tip stays as it was.
 	noChange *wal.NoChange
 }
+
+// landedAs is zero unless the branch already had the source.
+func (o outcome) landedAs() git.ID { return cmp.Or(o.noChange, new(wal.NoChange)).LandedAs }
 
 // A commitAt is a commit with its id.
 type commitAt struct {
@@ -108,7 +115,10 @@ func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string)
 
 // newStackOn begins at a commit that the branch has, or may come to have.
 func (l *Lander) newStackOn(ctx context.Context, s *replica.Snapshot, name string, start git.ID) (_ *stack, err error) {
-	k := &stack{ctx: ctx, snapshot: s, replicas: l.Replicas, stored: s.Objects(ctx), branch: name, successors: successors{}, merged: make(map[git.ID]bool), added: make(map[git.ID]object)}
+	k := &stack{
+		ctx: ctx, snapshot: s, replicas: l.Replicas, now: l.Now, stored: s.Objects(ctx), branch: name,
+		successors: successors{}, merged: map[git.ID]bool{}, undone: map[git.ID]bool{}, added: map[git.ID]object{},
+	}
 	if start.IsZero() {
 		return k, nil
 	}
@@ -198,6 +208,9 @@ func (k *stack) add(o *order) error {
 	if err := cmp.Or(err, cost.Of(k.ctx).Reserve(stackPurpose, heldBytes)); err != nil {
 		return explain(err)
 	}
+	if undone := o.Landing.Undoes; !undone.IsZero() && result.noChange == nil {
+		k.undone[undone] = true
+	}
 	k.last = result
 	k.tip = tip
 	k.trees = append(k.trees, tip.Tree)
@@ -253,7 +266,13 @@ func explain(err error) error {
 }
 
 // make works out a landing, and leaves the stack as it is.
-func (k *stack) make(d *draft, o *order) (outcome, error) {
+func (k *stack) make(d *draft, o *order) (_ outcome, err error) {
+	if o.Undated { // Git takes a commit that is older than its parents for the end of a history.
+		name, email, _ := o.Committer.Split()
+		if o.Committer, err = compose.Ident(string(name), string(email), k.now().UTC()); err != nil {
+			return outcome{}, err
+		}
+	}
 	if o.Strategy == Edit {
 		tip, err := k.edit(d, o.Change)
 		return outcome{tip: tip}, err
@@ -297,7 +316,7 @@ func (k *stack) mergeOrSquash(d *draft, o *order, p parting) (result outcome, _ 
 	}
 	if o.Strategy == Squash {
 		if next.Tree == k.tip.Tree {
-			return k.unchanged(git.ID{}), nil
+			return k.unchanged(git.ID{}), k.checkUndoesNoWait(o.commits(p))
 		}
 		result.tip, err = squash(d, next, p.own)
 		result.made = []wal.Successor{k.squashedInto(result.tip.id, o.commits(p))}
@@ -404,96 +423,4 @@ func squash(d *draft, next commitAt, own []commitAt) (commitAt, error) {
 		next.Message = bytes.TrimSpace(next.Message)
 	}
 	return d.addCommit(next)
-}
-
-// A parting is how a source differs from the branch.
-type parting struct {
-	// own is the commits that only the source has. The first is the source, and each comes before its first parent.
-	own []commitAt
-	// bases is their parents that the branch has.
-	bases []git.ID
-}
-
-func (k *stack) part(d *draft, source git.ID) (p parting, err error) {
-	seen := map[git.ID]bool{source: true}
-	for next := []git.ID{source}; len(next) > 0; next = next[1:] {
-		has, err := k.has(next[0])
-		switch {
-		case err != nil:
-			return p, err
-		case has:
-			p.bases = append(p.bases, next[0])
-			continue
-		case len(p.own) == maxSourceCommits:
-			return p, unlandable("a landing may have up to %d commits", maxSourceCommits)
-		}
-		c, err := d.commit(next[0])
-		if err != nil {
-			return p, err
-		}
-		p.own = append(p.own, c)
-		for _, parent := range c.Parents {
-			if !seen[parent] {
-				seen[parent] = true
-				next = append(next, parent)
-			}
-		}
-	}
-	if len(p.bases) == 0 {
-		return p, unlandable("the source has no history in common with the branch")
-	}
-	return p, nil
-}
-
-// has reports whether a commit is in the history of the stack's tip.
-func (k *stack) has(id git.ID) (bool, error) {
-	if k.merged[id] {
-		return true, nil
-	}
-	o, stored, err := k.stored.Find(id)
-	if !stored || o.Type != git.TypeCommit {
-		return false, err
-	}
-	line, err := k.line()
-	if err != nil {
-		return false, err
-	}
-	return line.has(k.ctx, k.stored, k.start, walk.Ranked{ID: id, Level: o.Level})
-}
-
-// lineFrom returns a line that has a commit among its values. A source that has merged the branch now and then has
-// bases that were all values of the branch's own.
-func (k *stack) lineFrom(c walk.Ranked) (*line, error) {
-	line, err := k.line()
-	if err == nil && !line.wasValue(k.ctx, c) {
-		line = newLine(c, maxPrivateSteps)
-	}
-	return line, err
-}
-
-// base returns the one of some commits that has all the others in its history.
-func (k *stack) base(d *draft, candidates []git.ID) (commitAt, error) {
-	var ranks []walk.Ranked
-	for _, id := range candidates {
-		r, err := rank(d.all, id)
-		if err != nil {
-			return commitAt{}, err
-		}
-		ranks = append(ranks, r)
-	}
-	best := slices.MaxFunc(ranks, func(a, b walk.Ranked) int { return cmp.Compare(a.Level, b.Level) })
-	line, err := k.lineFrom(best)
-	if err != nil {
-		return commitAt{}, err
-	}
-	for _, other := range ranks {
-		if has, err := line.has(k.ctx, d.all, best, other); err != nil {
-			return commitAt{}, err
-		} else if !has {
-			r := refusal(wal.Conflict)
-			r.Reason = "the source and the branch have several merge bases; merge the branch into the source, and land that"
-			return commitAt{}, r
-		}
-	}
-	return d.commit(best.ID)
 }

@@ -5,9 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"slices"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
@@ -47,14 +44,34 @@ type storedOrder struct {
 	TrustedUnixMicros int64         `cbor:"201,keyasint,omitempty"`
 	// Issued is stored from format 9 on. No subject was revoked before that.
 	Issued int64 `cbor:"202,keyasint,omitempty"`
+	// These are stored from format 10 on.
+	Undated bool        `cbor:"203,keyasint,omitempty"`
+	Fork    *ForkBranch `cbor:"204,keyasint,omitempty"`
+}
+
+// chargeAndWait is for a landing whose trial has added some bytes, or has found that it has landed.
+func (l *Lander) chargeAndWait(ctx context.Context, t Target, o *order, r Request, offer *push.Offer, adds int64, landedAs git.ID) (Result, error) {
+	w, result := wal.Wait{Commit: r.Source, Branch: r.Branch, Undoes: r.undoes}, Result{ID: r.Source}
+	if t.Format() >= wal.Format10 && !landedAs.IsZero() {
+		w.LandedAs = landedAs
+		result.NoChange = &wal.NoChange{LandedAs: landedAs}
+	}
+	if r.WaitingRef == "" {
+		adds = 0 // Its objects are charged for as a push's are.
+	}
+	err := t.Charge(ctx, adds+push.OptionBytes(r.Options)+int64(len(r.WaitingRef)+len(r.Message)), func() (err error) {
+		result.Position, err = l.beginWait(ctx, t, o, r, w, offer)
+		return err
+	})
+	return result, err
 }
 
 // beginWait logs a landing that has been tried, and is to wait for its checks.
-func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, offer *push.Offer) (position wal.Position, _ error) {
+func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, w wal.Wait, offer *push.Offer) (position wal.Position, _ error) {
 	stored := storedOrder{
 		Strategy: r.Strategy, Old: r.Old, Message: r.Message, Author: r.Author, Committer: r.Committer, Options: r.Options,
 		Administers: r.Administers, Token: r.Grant.ID, Parents: r.Grant.Parents, ExpiresUnix: r.Grant.Expires.Unix(), Accounts: r.Accounts,
-		Signers: r.Grant.Signers(), TrustedUnixMicros: r.Arrived.UnixMicro(),
+		Signers: r.Grant.Signers(), TrustedUnixMicros: r.Arrived.UnixMicro(), Undated: r.Undated, Fork: r.Fork,
 	}
 	if t.Format() >= wal.Format9 {
 		stored.Issued = r.Grant.Issued
@@ -70,10 +87,14 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, o
 	if isKept {
 		r.WaitingRef = wal.KeptRef(r.Branch, r.Source, r.Grant.Holder())
 	}
+	w.Source, w.Order = r.WaitingRef, order
+	if r.Fork != nil {
+		w.Origin = wal.OriginOf(r.Source.Hash(), r.Fork.Repo, string(r.Fork.Name), r.Grant.Holder())
+	}
 	// The log answers for what comes after the snapshot.
 	prepare := func(s *replica.Snapshot) (begin *wal.BeginWait, err error) {
-		begin = &wal.BeginWait{Wait: wal.Wait{Source: r.WaitingRef, Commit: r.Source, Branch: r.Branch, Order: order}}
-		if err = o.checkStillMeant(ctx, s, r); err == nil && s.Gate.WaitCounts.Marker == "" {
+		begin = &wal.BeginWait{Wait: w}
+		if err = o.checkStillMeant(ctx, s, r, w); err == nil && s.Gate.WaitCounts.Marker == "" {
 			begin.Marker, err = l.Mark(ctx, s.State)
 		}
 		return begin, err
@@ -102,32 +123,6 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, o
 		}
 	})
 	return position, err
-}
-
-// answerRepeatedWait completes a trial's result, if the request repeats a push that has landed, or is in a merge queue.
-// To replace that one would set back every later candidate. The API's requests are always logged, since they may have keys.
-func (r *Request) answerRepeatedWait(s *replica.Snapshot, result *Result) (isRepeat bool, _ error) {
-	if !r.Waits || r.DryRun || r.PushedTo == "" {
-		return false, nil
-	}
-	if result.NoChange != nil && !result.NoChange.LandedAs.IsZero() {
-		return true, nil
-	}
-	w, errWait := s.Waits().Get(wal.KeptRef(r.Branch, r.Source, r.Grant.Holder()))
-	checks, _, errChecks := s.Checks().Judge(r.Branch, r.Source)
-	if err := cmp.Or(errWait, errChecks); err != nil || w.Position == 0 || checks != wal.Accepted || !s.Settings.HasQueue(r.Branch) {
-		return false, err
-	}
-	var stored storedOrder
-	if err := decoding.Unmarshal(w.Order, &stored); err != nil {
-		return false, err
-	}
-	// A push's options are all of its order.
-	isRepeat = stored.Token == r.Grant.ID && stored.ExpiresUnix == r.Grant.Expires.Unix() && slices.Equal(stored.Options, r.Options)
-	if isRepeat {
-		*result = Result{Position: w.Position, ID: r.Source}
-	}
-	return isRepeat, nil
 }
 
 // keepSource stores what a landing has brought, in the entry that begins its wait.
@@ -169,17 +164,6 @@ func (r *Request) checkRoomForCandidates(s *replica.Snapshot) error {
 	return err
 }
 
-// checksRefusal names the check that keeps a landing from being admitted.
-func checksRefusal(s *wal.State, o *order) error {
-	code, name, err := s.Checks().Judge(o.Branch, o.Source)
-	if err != nil {
-		return err
-	}
-	r := refusal(code)
-	r.Reason += ": " + name
-	return r
-}
-
 // LandReady makes one attempt at each of a repository's landings whose checks have passed, and moves its queues on. Any number of servers may do so at once.
 func (l *Lander) LandReady(ctx context.Context, repo wal.Repo) error {
 	p := l.Replicas.Open(repo)
@@ -214,46 +198,51 @@ func (l *Lander) landReady(ctx context.Context, p *propose.Proposer) (failure er
 	}
 }
 
-// resume returns the request of a waiting landing, and why its token no longer allows it, if it does not.
-func (l *Lander) resume(ctx context.Context, repo wal.Repo, w wal.Wait) (r Request, ended string, err error) {
-	var stored storedOrder
-	if err := decoding.Unmarshal(w.Order, &stored); err != nil {
-		return r, "", fmt.Errorf("read the landing of %s: %w", w.Source, err)
-	}
-	// A revocation is forgotten some time after its token has expired, so no landing may outlast that.
-	expires := time.Unix(stored.ExpiresUnix, 0).Add(wal.WaitGrace)
-	r = Request{
-		Change: Change{
-			Branch: w.Branch, Source: w.Commit, Strategy: stored.Strategy, Old: stored.Old,
-			Message: stored.Message, Author: stored.Author, Committer: stored.Committer,
-		},
-		Options: stored.Options, Identity: w.Request(), Arrived: time.Now(), Accounts: stored.Accounts, Administers: stored.Administers,
-		Grant: &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Agent: w.Agent, Expires: expires, Issued: stored.Issued, Owner: repo.Owner()},
-	}
-	ended, err = l.Ended(ctx, r.Grant, stored.Signers, time.UnixMicro(stored.TrustedUnixMicros))
-	return r, ended, err
-}
-
 func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State, w wal.Wait) error {
-	r, reason, err := l.resume(ctx, s.Repo, w)
+	end := func(reason string) error {
+		_, err := p.Propose(ctx, s, wal.Entry{Actor: ownActor, DropWait: &wal.DropWait{Source: w.Source, Position: w.Position, Reason: reason}})
+		return err
+	}
+	if !w.LandedAs.IsZero() {
+		return end("")
+	}
+	t := l.resume(ctx, s.Repo, w)[0]
 	newOrder := func() *order {
-		o := l.newOrder(s.Repo, r)
-		o.Landing.Actor, o.Landing.Agent = w.Actor, w.Agent
+		o := l.orderOf(s.Repo, t)
 		o.Landing.Since = s.Position
 		o.Landing.Waited = w.Position
 		return o
 	}
-	if err == nil && reason == "" {
-		reason, err = l.lacksLFS(ctx, p, newOrder(), r)
+	if t.err == nil {
+		t.err = l.judgeReady(ctx, p, newOrder(), t.request)
 	}
-	if err != nil {
+	if reason, err := reasonOf(t.err); err != nil {
 		return err
 	} else if reason != "" {
-		_, err := p.Propose(ctx, s, wal.Entry{Actor: ownActor, DropWait: &wal.DropWait{Source: w.Source, Position: w.Position, Reason: reason}})
-		return err
+		return end(reason)
 	}
 	o := newOrder()
 	rand.Read(o.Landing.ID[:])
-	_, err = l.send(ctx, o) // The stacker checks the token again.
+	_, err := l.send(ctx, o) // The stacker checks the token again.
+	return err
+}
+
+func (l *Lander) orderOf(repo wal.Repo, t turn) *order {
+	o := l.newOrder(repo, t.request)
+	o.Landing.Actor, o.Landing.Agent = t.Actor, t.Agent
+	return o
+}
+
+// judgeReady leaves to the stacker the refusals that rest on the branch's value, or on the log's own state.
+func (l *Lander) judgeReady(ctx context.Context, p *propose.Proposer, o *order, r Request) error {
+	ctx, done := l.TakeTurns(ctx, branch{repo: o.Repo}.owner(), "orders")
+	defer done()
+	err := p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
+		_, err := l.judge(ctx, p, s, o, r, false)
+		return err
+	})
+	if refused, ok := errors.AsType[*Refusal](err); ok && refused.Verdict.Code != wal.Unlandable && refused.Verdict.Code != wal.ProtectedFromShadow {
+		return nil
+	}
 	return err
 }

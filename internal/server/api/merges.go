@@ -99,8 +99,11 @@ func createMerge(x *exchange) error {
 	landFrom := func(r *browse.Repository) error {
 		revision := cmp.Or(landing.WaitingRef, request.Source)
 		commit, err := r.Resolve(revision)
+		if err == nil && source != x.caller && request.WaitForChecks {
+			landing.Fork, err = forkBranch(r, revision)
+		}
 		if err == nil {
-			err = checkSource(r, sourceSince, revision, commit, landing.WaitingRef != "")
+			err = checkSource(r, sourceSince, revision, commit, landing.WaitingRef != "" || landing.Fork != nil)
 		}
 		if err != nil {
 			return err
@@ -139,7 +142,7 @@ func createMerge(x *exchange) error {
 	case err != nil:
 		return err
 	case request.WaitForChecks:
-		return x.replyWaiting(landing, receipt)
+		return x.replyWaiting(landing, receipt, noChangeOf(receipt.NoChange))
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New, noChangeOf(receipt.NoChange)})
 }
@@ -251,7 +254,9 @@ func landingOf(x *exchange, m NewMerge) (r land.Request, err error) {
 			return r, err
 		}
 	}
-	r.Committer, err = identOf(x, cmp.Or(m.Committer, m.Author))
+	committer := cmp.Or(m.Committer, m.Author, new(browse.Person))
+	r.Committer, err = identOf(x, committer)
+	r.Undated = committer.Time.IsZero()
 	return r, err
 }
 

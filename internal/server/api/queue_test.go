@@ -119,7 +119,7 @@ func TestLandingsByGitFromAForkAndOfRevertsCanWait(t *testing.T) {
 			a.create()
 			bad := a.commit("main", "bad", "x")
 			a.ok("POST "+web+"/forks", `{"name": "ann/web"}`)
-			a.ok("POST repos/ann/web/commits", commitBody("main", "forked", "x"))
+			inFork := call[Committed](a, "POST repos/ann/web/commits", commitBody("main", "forked", "x")).ID.String()
 			a.ok("PATCH "+web+"/settings", settings)
 			grant := auth.Grant{Subject: "ann", Repos: []string{"acme/web", "ann/web"}, Access: auth.Write, RefPrefixes: []string{"refs/for/main"}, View: "ann"}
 			ann := admins[1].with(c.Mint(grant))
@@ -127,9 +127,9 @@ func TestLandingsByGitFromAForkAndOfRevertsCanWait(t *testing.T) {
 			bob := admins[1].with(c.Mint(grant))
 
 			const fromFork = `, "source_repo": "ann/web", "idempotency_key": "k"`
-			forked := ann.enqueue("main", fromFork)
-			equal(t, "a key's repeat", ann.enqueue("main", fromFork), forked)
-			bobs := bob.enqueue("main", fromFork)
+			forked := ann.enqueue(inFork, fromFork)
+			equal(t, "a key's repeat", ann.enqueue(inFork, fromFork), forked)
+			bobs := bob.enqueue(inFork, fromFork)
 			bob.fails("forbidden", "DELETE "+web+"/merges/"+forked.Source, "")
 			bob.ok("DELETE "+web+"/merges/"+bobs.Source, "")
 			a.ok("DELETE repos/ann/web", "")
@@ -263,11 +263,11 @@ func TestARepeatedPushKeepsItsCandidateAndTellsOfItsLanding(t *testing.T) {
 	push("merge")
 	a.tell(change, "success")
 	first := waits()[0]
-	a.awaitCandidate(Waiting{first.Position, first.Source})
+	a.awaitCandidate(Waiting{Position: first.Position, Source: first.Source})
 	contains(t, push("merge"), fmt.Sprintf("since position %d,", first.Position))
 	equal(t, "the landing after a repeat", waits()[0].Position, first.Position)
 	push("squash")
-	equal(t, "another strategy replaces it", a.outcome(Waiting{first.Position, first.Source}).State, "dropped")
+	equal(t, "another strategy replaces it", a.outcome(Waiting{Position: first.Position, Source: first.Source}).State, "dropped")
 
 	a.testUntilIdle()
 	contains(t, push("squash"), "has already landed on main, as "+a.value("main").String())

@@ -80,10 +80,10 @@ func createRevert(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if request.WaitForChecks {
-		return x.replyWaiting(landing, receipt)
-	}
 	unchanged := NoChange{Unchanged: receipt.NoChange != nil || result.NoChange != nil}
+	if request.WaitForChecks {
+		return x.replyWaiting(landing, receipt, unchanged)
+	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New, unchanged})
 }
 

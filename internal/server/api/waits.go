@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"kedge.dev/kedge/internal/git"
@@ -20,11 +21,13 @@ type Waits struct {
 type Waiting struct {
 	Position wal.Position `json:"position"`
 	Source   string       `json:"source"`
+	// NoChange is zero unless the target already has the source. The landing then ends by itself, whatever its checks say.
+	NoChange
 }
 
-func (x *exchange) replyWaiting(r land.Request, receipt *wal.Receipt) error {
+func (x *exchange) replyWaiting(r land.Request, receipt *wal.Receipt, noChange NoChange) error {
 	source := cmp.Or(r.WaitingRef, wal.KeptRef(r.Branch, receipt.New, x.grant.Holder()))
-	return x.reply(http.StatusAccepted, Waiting{receipt.Verdict.Position, source})
+	return x.reply(http.StatusAccepted, Waiting{receipt.Verdict.Position, source, noChange})
 }
 
 // requireSource keeps one agent from replacing or cancelling another's landing.
@@ -45,6 +48,18 @@ func waitingRef(x *exchange, m NewMerge) (string, error) {
 		return "", invalid("to wait for checks, the source must be another branch of this repository, or be in a fork")
 	}
 	return source, requireSource(x, source)
+}
+
+// forkBranch returns the branch of a fork that a waiting landing's source names, or nil.
+func forkBranch(fork *browse.Repository, revision string) (*land.ForkBranch, error) {
+	if _, isID := fork.Hash().ParseID(revision); isID {
+		return nil, nil
+	}
+	ref, err := fork.Ref(revision)
+	if errors.Is(err, browse.ErrNotFound) || (err == nil && !land.IsBranch(ref.Name)) {
+		return nil, nil
+	}
+	return &land.ForkBranch{Repo: fork.Now.Repo, Name: []byte(ref.Name), Position: fork.Position}, err
 }
 
 func listWaits(x *exchange) error {

@@ -71,6 +71,8 @@ func (x *exchange) land(c *commands, identity wal.Request, pack io.Reader, repor
 		report.say(fmt.Sprintf("Not yet landed on %s. It waits for its checks since position %d, as %s\n", branch, result.Position, source))
 	case result.NoChange != nil:
 		report.say(sayNoChange(branch, result.NoChange))
+	case request.DryRun && request.Waits:
+		report.say(fmt.Sprintf("Would wait for its checks, and as things are, then land on %s with the tree %s. Nothing was changed.\n", branch, result.Tree))
 	case request.DryRun:
 		report.say(fmt.Sprintf("Would land on %s with the tree %s. Nothing was changed.\n", branch, result.Tree))
 	default:
@@ -94,5 +96,5 @@ func (c *commands) landingRequest() land.Request {
 		Branch: "refs/heads/" + strings.TrimPrefix(u.Name, land.RefPrefix), Source: u.New,
 		Strategy: cmp.Or(o.strategy, land.Merge), Old: o.old, Message: o.message,
 	}
-	return land.Request{Change: change, PushedTo: u.Name, Options: c.options, DryRun: o.dryRun, Waits: o.waits}
+	return land.Request{Change: change, PushedTo: u.Name, Options: c.options, DryRun: o.dryRun, Waits: o.waits || o.again != 0, Again: o.again}
 }

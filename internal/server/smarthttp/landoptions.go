@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/land"
 )
 
@@ -18,13 +20,14 @@ type landingOptions struct {
 	old             *git.ID
 	dryRun, literal bool
 	waits           bool
+	again           wal.Position
 	// unclear says what is wrong with the first option that seems to be one of those, and cannot be obeyed.
 	unclear error
 }
 
 const dryRunOption, waitOption = "dry-run", "wait"
 
-var landingOptionNames = []string{"strategy", "message", "old", dryRunOption, waitOption, land.LiteralOption}
+var landingOptionNames = []string{"strategy", "message", "old", dryRunOption, waitOption, land.AgainOption, land.LiteralOption}
 
 func readLandingOptions(options []string) (o landingOptions) {
 	given := map[string]string{}
@@ -64,6 +67,11 @@ func (o *landingOptions) set(name, value string, hasValue bool) (err error) {
 		o.message = value
 	case value == "":
 		err = errors.New("it needs a value")
+	case name == land.AgainOption:
+		position, errParse := strconv.ParseUint(value, 10, 63)
+		if o.again = wal.Position(position); errParse != nil || position == 0 {
+			err = errors.New("its value must be the position at which the last landing began to wait")
+		}
 	case name == "strategy":
 		o.strategy, err = land.ParseStrategy(value)
 	default:

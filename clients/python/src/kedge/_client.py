@@ -45,9 +45,10 @@ class Client(API):
 
     def outcome(self, repo: str, source: str, position: int) -> types.Wait:
         """Block until the landing that began to wait for its checks at a position has landed or been dropped."""
-        for event in self.follow(repo, after=position, ref=source):
+        # The event that begins it may end it too.
+        for event in self.follow(repo, after=position - 1, ref=source):
             for wait in event.get("waits", []):
-                if wait["position"] == position:
+                if wait["position"] == position and wait["state"] != "waiting":
                     return wait
             if event["kind"] == "undelete":
                 break

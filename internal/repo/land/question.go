@@ -1,0 +1,78 @@
+package land
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// Git has no way to ask what has become of a change but to push it again. So a holder's pushes of one commit to one branch
+// are of one change. Only the first begins a wait, and the others are questions, which change nothing. To have it wait
+// anew, a push names the wait that is over, so that push too can be repeated. The API's requests have keys instead.
+
+// AgainOption is the push option that does so.
+const AgainOption = "wait-again"
+
+// answerQuestion answers a push that asks about an earlier one. If it does not ask, it is a request.
+func (l *Lander) answerQuestion(ctx context.Context, s *replica.Snapshot, o *order, r Request) (_ Result, asks bool, _ error) {
+	if !r.Waits || r.DryRun || r.PushedTo == "" {
+		return Result{}, false, nil
+	}
+	source := wal.KeptRef(r.Branch, r.Source, r.Grant.Holder())
+	w, errWait := s.Waits().Get(source)
+	end, errEnd := s.Waits().EndOf(source)
+	switch err := cmp.Or(errWait, errEnd); {
+	case err != nil:
+		return Result{}, false, err
+	case cmp.Or(w.Position, end.Position, r.Again) == r.Again:
+		return Result{}, false, nil
+	case w.Position != 0:
+		var stored storedOrder
+		err := decoding.Unmarshal(w.Order, &stored)
+		// A push's options are all of its order, and another order replaces it.
+		return Result{Position: w.Position, ID: r.Source}, slices.Equal(withoutAgain(stored.Options), withoutAgain(r.Options)), err
+	}
+	k, err := l.newStack(ctx, s, r.Branch)
+	if err != nil {
+		return Result{}, true, err
+	}
+	noChange, err := k.tellOf(end, o)
+	return Result{Position: s.Position, NoChange: noChange}, true, err
+}
+
+func withoutAgain(options []string) []string {
+	return slices.DeleteFunc(slices.Clone(options), func(option string) bool { return strings.HasPrefix(option, AgainOption+"=") })
+}
+
+// tellOf returns why the branch needs no more of a change whose wait is over, or else the refusal that says how it ended.
+func (k *stack) tellOf(end wal.WaitEnd, o *order) (*wal.NoChange, error) {
+	if !k.tip.id.IsZero() {
+		// Another request may have landed it since.
+		d, err := k.newDraft(o)
+		if err != nil {
+			return nil, err
+		}
+		as, err := k.landingOf(d, o)
+		if _, isRefusal := errors.AsType[*Refusal](err); err != nil && !isRefusal {
+			return nil, err
+		} else if !as.IsZero() {
+			return &wal.NoChange{LandedAs: as}, nil
+		}
+		if end.Reason == "" {
+			if has, err := k.has(end.New); has || err != nil {
+				return &wal.NoChange{}, err
+			}
+		}
+	}
+	// Git shows one line, and a reason can name any path.
+	what := "was dropped: " + strings.Join(strings.Fields(end.Reason), " ")
+	if end.Reason == "" {
+		what = "landed as " + end.New.String() + ", which has since been taken out of the branch"
+	}
+	return nil, unlandable("the landing of this commit that began to wait at position %d %s; to have it wait anew, add -o %s=%[1]d", end.Position, what, AgainOption)
+}
