@@ -693,9 +693,11 @@
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)
 1. [A subject that was read with a byte-order mark was not revoked](bugs/fixed/subject-with-a-bom-is-not-revoked.md)
+1. [Whoever knew an LFS object's id could read an upload that was meant for a deleted repository](bugs/fixed/successor-reads-a-stale-lfs-upload.md)
 1. [A suspended tenant could delete its owner's webhooks](bugs/fixed/suspended-tenant-deletes-its-hooks.md)
 1. [An undelete gives a name an object that it bans](bugs/fixed/undelete-brings-back-purged-object.md)
 1. [In an upgrade, a running old server was taken for dead](bugs/fixed/upgrade-forgets-running-old-servers.md)
+1. [Others could read an LFS object that was uploaded to a free name](bugs/fixed/upload-to-a-free-name-is-read-by-others.md)
 1. [An LFS object that was uploaded to a free name went to whoever created it](bugs/fixed/upload-to-a-free-name.md)
 1. [A waiting landing brought back what a force-push had removed](bugs/fixed/waiting-landing-undoes-force-push.md)
 1. [A writer could make `refs/tags/HEAD` and `refs/heads/origin/main`](bugs/fixed/writer-takes-a-clones-name-for-main.md)

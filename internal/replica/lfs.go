@@ -53,16 +53,17 @@ func (s *Snapshot) FindLFS(ctx context.Context, r LFSReader, oids []string) (map
 	return now.FindLFS(ctx, r, oids)
 }
 
-// findLFS leaves out the private objects of other uploaders to which no stored blob points.
+// findLFS leaves out the private objects of other uploaders that are unconfirmed, or to which no stored blob points.
 func (s *Snapshot) findLFS(
 	ctx context.Context, lineage []wal.Ancestor, stored func(context.Context) *pack.Set, r LFSReader, oids []string,
 ) (map[string]wal.LFSKey, error) {
 	set := s.replica.set
-	found, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, oids, nil)
+	isOthers := func(key wal.LFSKey) bool { return key.IsPrivate() && key.Private.Uploader != r.By }
+	isUnconfirmed := func(key wal.LFSKey) bool { return isOthers(key) && key.Private.Unconfirmed }
+	found, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, oids, isUnconfirmed)
 	if err != nil {
 		return nil, err
 	}
-	isOthers := func(key wal.LFSKey) bool { return key.IsPrivate() && key.Private.Uploader != r.By }
 	objects := sync.OnceValue(func() *pack.Set { return stored(ctx) })
 	var unseen []string
 	for oid, key := range found {

@@ -2,7 +2,7 @@
 
 Topic: around Git.
 
-2027-01-09. This stands.
+2027-01-09. This stands. From format 10 [the uploader must also confirm the object](../bugs/fixed/successor-reads-a-stale-lfs-upload.md).
 
 **The problem.** A batch of uploads cannot say which repository it means. So [the objects of a push reached the next repository of its name](../bugs/fixed/lfs-push-outlives-repository.md), which might be public. Stops, notes of a new push and a limit of five minutes each improved a guess at which batch was stale.
 

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strconv"
 
@@ -74,6 +75,23 @@ func (s *Set) strikePointedTo(f *File, sought map[uint64]bool) error {
 			}
 		}
 		f.odd.CompareAndSwap(known, &next) // A rival's is the same.
+	}
+	return nil
+}
+
+// EachLFSPointer calls fn for each blob of one of its Files that is an LFS pointer, until that fails.
+func (s *Set) EachLFSPointer(ctx context.Context, f *File, fn func(blob git.ID, oid string) error) error {
+	for o, err := range f.All() {
+		var body []byte
+		if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
+			body, err = s.Body(o)
+		}
+		if oid, _, ok := git.ParseLFSPointer(body); ok && err == nil {
+			err = fn(o.ID, oid)
+		}
+		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

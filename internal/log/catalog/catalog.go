@@ -196,17 +196,21 @@ func (r reader) whole(ctx context.Context, table wal.LFSTable) (keys []wal.LFSKe
 }
 
 // firstOfEach sorts keys by oid, and keeps the first that was given for each. One that is hidden or private displaces no other.
+// A key that has been confirmed stays so.
 func firstOfEach(c wal.Catalog, keys []wal.LFSKey) []wal.LFSKey {
 	slices.SortStableFunc(keys, func(a, b wal.LFSKey) int { return strings.Compare(a.OID, b.OID) })
 	var settled string
-	hidden := map[wal.LFSKey]bool{}
+	places := map[wal.LFSKey]int{}
 	kept := keys[:0]
 	for _, key := range keys {
-		switch {
-		case key.OID == settled || hidden[key]:
+		switch at, isKept := places[key.Confirmed()]; {
+		case isKept && key == key.Confirmed():
+			kept[at] = key
+			continue
+		case isKept || key.OID == settled:
 			continue
 		case c.Hides(key) || key.IsPrivate():
-			hidden[key] = true
+			places[key.Confirmed()] = len(kept)
 		default:
 			settled = key.OID
 		}

@@ -72,7 +72,21 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 		return nil, err
 	}
 	stored, err := newReader(b, lineage).listed(ctx, func(key wal.LFSKey) bool { return !lineage[0].LFS.HasPurged(key.OID) })
-	return firstOfEach(lineage[0].LFS, append(keys, stored...)), err
+	return firstOfEach(lineage[0].LFS, WithListed(keys, stored)), err
+}
+
+// WithListed adds those keys of a listing that are not named already. A listing cannot tell that a key is unconfirmed.
+func WithListed(named, listed []wal.LFSKey) []wal.LFSKey {
+	isNamed := make(map[wal.LFSKey]bool, len(named))
+	for _, key := range named {
+		isNamed[key.Confirmed()] = true
+	}
+	for _, key := range listed {
+		if !isNamed[key] {
+			named = append(named, key)
+		}
+	}
+	return named
 }
 
 // Restores reports whether keys that were found without the unreadable tables are sure to include all that those named.

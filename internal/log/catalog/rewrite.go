@@ -20,9 +20,10 @@ const (
 	maxTableKeys = 1 << 17
 )
 
-// Flush stores a table with the recent keys of the catalog that takes uploads, and returns the entry that links it.
-func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error) {
+// Flush stores a table with some keys and the recent ones of the catalog that takes uploads, and returns the entry that links it.
+func Flush(ctx context.Context, b bucket.Bucket, s *wal.State, more ...wal.LFSKey) (wal.Entry, error) {
 	lineage := s.LineageToPush()
+	lineage[0].LFS.Recent = slices.Concat(lineage[0].LFS.Recent, more)
 	c := lineage[0].LFS
 	keep := len(c.Tables)
 	for n := len(c.Recent); keep > 0; keep-- {
@@ -39,15 +40,17 @@ func Flush(ctx context.Context, b bucket.Bucket, s *wal.State) (wal.Entry, error
 	return rewrite(ctx, b, s, &wal.RewriteLFS{Keep: uint32(keep)}, keys)
 }
 
-// Replace is Flush for tables that replace the whole catalog. Keys must name all its objects. Of several for one, the first counts.
-func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, keys []wal.LFSKey) (wal.Entry, error) {
-	keys = firstOfEach(s.LineageToPush()[0].LFS, slices.Clone(keys))
+// Replace is Flush for tables that replace the whole catalog. Keys must name all its objects, and be of a catalog that
+// says which are hidden. Of several for one, the first counts.
+func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, of wal.Catalog, keys []wal.LFSKey) (wal.Entry, error) {
+	keys = firstOfEach(of, slices.Clone(keys))
 	copies := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 && key.Incarnation == s.NewLFSKey("").Incarnation })
 	count, err := CountFormat4(ctx, b, s.LineageToPush())
 	if err != nil {
 		return wal.Entry{}, err
 	}
-	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: count == Count{}, Copies: copies}, keys)
+	hasPrivate := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return key.Private.Unconfirmed })
+	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: count == Count{}, Copies: copies, HasPrivate: hasPrivate}, keys)
 }
 
 func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteLFS, keys []wal.LFSKey) (wal.Entry, error) {

@@ -193,6 +193,8 @@ type RewriteLFS struct {
 	Complete bool `cbor:"5,keyasint,omitempty"`
 	// Copies says that they name keys in the repository's own folder, which no upload may have used yet.
 	Copies bool `cbor:"6,keyasint,omitempty"`
+	// HasPrivate says that they name a private key. It is set from format 10.
+	HasPrivate bool `cbor:"7,keyasint,omitempty"`
 }
 
 func (r *RewriteLFS) apply(s *State, e *Entry) (Verdict, error) {
@@ -206,6 +208,7 @@ func (r *RewriteLFS) apply(s *State, e *Entry) (Verdict, error) {
 	c.Tables = slices.Concat(c.Tables[:r.Keep], r.New)
 	c.Recent = slices.Concat(c.Recent[r.Absorbed:])
 	c.Partial = c.Partial && !r.Complete
+	c.HasPrivate = c.HasPrivate || r.HasPrivate
 	if r.Copies {
 		c.Folder = s.LFSFolder()
 	}

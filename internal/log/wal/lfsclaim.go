@@ -1,9 +1,6 @@
 package wal
 
-import (
-	"crypto/sha256"
-	"slices"
-)
+import "crypto/sha256"
 
 // Git LFS uploads before the first push, so nothing says which repository an upload to a free name is for. From format 7
 // the name's next repository shows it only to its uploader, until that subject makes an event there, such as its creation or a push.
@@ -14,9 +11,6 @@ const maxUnclaimed = 1024
 
 // An Uploader stands for a subject. The zero value is nobody.
 type Uploader [16]byte
-
-// Everyone stands for all subjects at once.
-var Everyone = Uploader{1}
 
 // UploaderOf returns that of a subject, which may be empty.
 func UploaderOf(subject string) (u Uploader) {
@@ -34,8 +28,16 @@ type Unclaimed struct {
 }
 
 // Hides reports whether a key is only its uploader's.
-func (c Catalog) Hides(key LFSKey) bool {
-	return slices.ContainsFunc(c.Unclaimed, func(u Unclaimed) bool { return u.Stamp == key.Stamp && u.Folder == key.Incarnation })
+func (c Catalog) Hides(key LFSKey) bool { return c.OnlyReaderOf(key) != Uploader{} }
+
+// OnlyReaderOf returns the uploader of a key that is hidden, and otherwise nobody.
+func (c Catalog) OnlyReaderOf(key LFSKey) Uploader {
+	for _, u := range c.Unclaimed {
+		if u.Stamp == key.Stamp && u.Folder == key.Incarnation {
+			return u.By
+		}
+	}
+	return Uploader{}
 }
 
 // ClaimedBy returns the catalog as one uploader sees it.
@@ -43,7 +45,7 @@ func (c Catalog) ClaimedBy(by Uploader) Catalog {
 	all := c.Unclaimed
 	c.Unclaimed = nil
 	for _, u := range all {
-		if u.By != by && by != Everyone {
+		if u.By != by {
 			c.Unclaimed = append(c.Unclaimed, u)
 		}
 	}

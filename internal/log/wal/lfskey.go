@@ -92,6 +92,8 @@ type storedPrivateLFSKey struct {
 	Key      storedLFSKey `cbor:"1,keyasint"`
 	Uploader Uploader     `cbor:"2,keyasint"`
 	Size     int64        `cbor:"3,keyasint"`
+	// Unconfirmed is set from format 10.
+	Unconfirmed bool `cbor:"4,keyasint,omitempty"`
 }
 
 // MarshalCBOR implements [cbor.Marshaler].
@@ -102,7 +104,7 @@ func (k LFSKey) MarshalCBOR() ([]byte, error) {
 	oid := [sha256.Size]byte(must(hex.DecodeString(k.OID)))
 	key := storedLFSKey{OID: oid, Repo: k.Repo, Born: k.Born, Stamp: k.Stamp, Format4: k.Format4}
 	if k.IsPrivate() {
-		return encoding.Marshal(storedPrivateLFSKey{key, k.Private.Uploader, k.Private.Size})
+		return encoding.Marshal(storedPrivateLFSKey{key, k.Private.Uploader, k.Private.Size, k.Private.Unconfirmed})
 	}
 	return encoding.Marshal(key)
 }
@@ -118,6 +120,6 @@ func (k *LFSKey) UnmarshalCBOR(data []byte) error {
 	err := decoding.Unmarshal(data, into)
 	s := stored.Key
 	*k = LFSKey{Incarnation: Incarnation{Repo: s.Repo, Born: s.Born}, OID: hex.EncodeToString(s.OID[:]), Stamp: s.Stamp, Format4: s.Format4}
-	k.Private = PrivateLFS{stored.Uploader, stored.Size}
+	k.Private = PrivateLFS{stored.Uploader, stored.Size, stored.Unconfirmed}
 	return err
 }

@@ -223,14 +223,16 @@ func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) error {
 	if err != nil {
 		return err
 	}
-	e, err := catalog.Replace(ctx, c.Bucket, c.state, keys)
+	was := fork.Ancestors[0].LFS
+	e, err := catalog.Replace(ctx, c.Bucket, c.state, was, keys)
 	if err != nil {
 		return err
 	}
 	fork.CopiesLFS = e.RewriteLFS.Copies
 	fork.Ancestors = slices.Clone(fork.Ancestors)
-	was := fork.Ancestors[0].LFS
-	fork.Ancestors[0].LFS = wal.Catalog{Tables: e.RewriteLFS.New, Folder: was.Folder, HasPrivate: was.HasPrivate, Purged: was.Purged}
+	fork.Ancestors[0].LFS = wal.Catalog{
+		Tables: e.RewriteLFS.New, Folder: was.Folder, Unclaimed: was.Unclaimed, HasPrivate: was.HasPrivate || e.RewriteLFS.HasPrivate, Purged: was.Purged,
+	}
 	for i, a := range fork.Ancestors {
 		prefixes := a.LFSPrefixes()
 		isUsed := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return slices.Contains(prefixes, key.LFSPrefix()) })

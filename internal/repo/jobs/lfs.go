@@ -52,7 +52,7 @@ func StatLFS(ctx context.Context, b bucket.Bucket, keys []wal.LFSKey) ([]LFSObje
 	var folders []wal.Incarnation
 	for i, key := range keys {
 		objects[i] = LFSObject{LFSKey: key, Lost: true}
-		byKey[key] = &objects[i]
+		byKey[key.Confirmed()] = &objects[i]
 		if !slices.Contains(folders, key.Incarnation) {
 			folders = append(folders, key.Incarnation)
 		}
@@ -63,7 +63,7 @@ func StatLFS(ctx context.Context, b bucket.Bucket, keys []wal.LFSKey) ([]LFSObje
 				return nil, err
 			}
 			if key, ok := folder.Repo.ParseLFSKey(stored.Key); ok && byKey[key] != nil {
-				*byKey[key] = LFSObject{LFSKey: key, size: stored.Size}
+				byKey[key].size, byKey[key].Lost = stored.Size, false
 			}
 		}
 	}
@@ -114,7 +114,7 @@ func (j *Job) CompleteLFS(ctx context.Context, snap *replica.Snapshot) error {
 	if err != nil || (!isComplete && named >= len(keys)) { // A new table would say nothing new.
 		return err
 	}
-	e, err := catalog.Replace(ctx, j.Bucket, snap.State, keys)
+	e, err := catalog.Replace(ctx, j.Bucket, snap.State, snap.LFS, keys)
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func (j *Job) namesAllLFS(ctx context.Context, snap *replica.Snapshot, keys []wa
 
 // ReplaceLFS gives a living repository a catalog of those keys.
 func (j *Job) ReplaceLFS(ctx context.Context, s *wal.State, keys []wal.LFSKey) error {
-	e, err := catalog.Replace(ctx, j.Bucket, s, keys)
+	e, err := catalog.Replace(ctx, j.Bucket, s, s.LineageToPush()[0].LFS, keys)
 	if err != nil {
 		return err
 	}
@@ -160,6 +160,10 @@ func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wa
 		if object := objects[i]; !object.Lost && slices.Contains(unpinned, object.LFSPrefix()) {
 			keys[i] = unstampedLFSKey(s, object.OID)
 			keys[i].Private = object.Private
+			// A hidden key is told by its folder and its stamp, which a copy cannot keep.
+			if by, format := lineage[0].LFS.OnlyReaderOf(object.LFSKey), j.Replica.Format(); by != (wal.Uploader{}) && format >= wal.Format9 {
+				keys[i].Private = wal.PrivateLFS{Uploader: by, Size: object.size, Unconfirmed: format >= wal.Format10}
+			}
 			err = j.copyLFSObject(ctx, object, keys[i])
 		}
 	}

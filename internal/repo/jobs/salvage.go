@@ -1,11 +1,9 @@
 package jobs
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/catalog"
@@ -22,7 +20,7 @@ func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.Sta
 	if err != nil {
 		return nil, err
 	}
-	keys = append(keys, more...)
+	keys = catalog.WithListed(keys, more)
 	if whole, err := catalog.Restores(ctx, j.Bucket, lineage, keys); whole || err != nil {
 		return keys, err
 	}
@@ -81,17 +79,8 @@ func EachLFSPointerIn(ctx context.Context, source *pack.Set, f *pack.File, fn fu
 
 // EachLFSPointerBlob is [EachLFSPointerIn] with the ids of the blobs.
 func EachLFSPointerBlob(ctx context.Context, source *pack.Set, f *pack.File, fn func(wal.LFSPointer)) error {
-	for o, err := range f.All() {
-		var body []byte
-		if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
-			body, err = source.Body(o)
-		}
-		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
-			return err
-		}
-		if oid, _, ok := git.ParseLFSPointer(body); ok {
-			fn(wal.LFSPointer{Blob: o.ID, OID: oid})
-		}
-	}
-	return nil
+	return source.EachLFSPointer(ctx, f, func(blob git.ID, oid string) error {
+		fn(wal.LFSPointer{Blob: blob, OID: oid})
+		return nil
+	})
 }

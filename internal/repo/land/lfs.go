@@ -3,6 +3,8 @@ package land
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/push"
@@ -32,7 +34,11 @@ func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error 
 		_, added := k.added[id]
 		return added, nil
 	}
+	oids := slices.Collect(maps.Values(a.Pointers))
 	err = a.RequireLFS(ctx, t, k.snapshot, r.Options)
+	if err == nil && !r.DryRun && k.snapshot.MayHavePrivateLFS() {
+		err = push.ConfirmLFS(ctx, t, k.snapshot.Position, a.Actor, oids)
+	}
 	if refused, ok := errors.AsType[*push.Refusal](err); ok {
 		return unlandable("%s", refused.Reason)
 	}

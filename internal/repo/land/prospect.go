@@ -6,8 +6,6 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
-	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -16,7 +14,7 @@ import (
 // be too much, or point to LFS objects that the target lacks. It is for a reader, and stores nothing.
 func (l *Lander) TryFrom(ctx context.Context, t push.Target, s *replica.Snapshot, from *pack.Set, reader, branch string, source git.ID) error {
 	defer releaseTrial(ctx)
-	r := Request{Change: Change{Branch: branch, Strategy: Merge, Source: source}, From: from, Grant: &auth.Grant{Subject: reader}}
+	r := Request{Change: Change{Branch: branch, Strategy: Merge, Source: source}, From: from, DryRun: true, Grant: &auth.Grant{Subject: reader}}
 	if err := l.complete(&r); err != nil {
 		return err
 	}
@@ -27,12 +25,5 @@ func (l *Lander) TryFrom(ctx context.Context, t push.Target, s *replica.Snapshot
 	if err != nil {
 		return err
 	}
-	return k.requireLFS(ctx, unlogged{t}, r)
-}
-
-// unlogged drops the notes that a landing logs of its LFS pointers.
-type unlogged struct{ push.Target }
-
-func (unlogged) Submit(context.Context, propose.Submission) (wal.Verdict, error) {
-	return wal.Verdict{Code: wal.Accepted}, nil
+	return k.requireLFS(ctx, t, r)
 }

@@ -12,6 +12,8 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -462,5 +464,36 @@ func TestParentIsSoundOnlyIfItsForkHasWhatItLent(t *testing.T) {
 	})
 	if !errors.Is(errParent, jobs.ErrDamaged) || !errors.Is(errFork, jobs.ErrDamaged) {
 		t.Errorf("the parent gives %v, and the fork %v; want both damaged", errParent, errFork)
+	}
+}
+
+func TestUploadToAFreeNameStaysHiddenInAForkThatCopiesIt(t *testing.T) {
+	for _, forksAgain := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			parent, ann := w.start(), wal.UploaderOf("ann")
+			key := parent.state().LFSKeyFor(ann, oidOf("private"))
+			must(bucket.Write(w.Context(), parent.bucket, key.String(), []byte("private")))
+			parent.log(wal.Entry{Actor: "ann", AddLFS: &wal.AddLFS{Key: key, Folder: parent.state().LFSFolder()}})
+			main := parent.push("main", git.ID{}, adding(blob(1, 10)))
+			parent.pointToLFS("private")
+			parent.gc()
+			fork := parent.fork(child)
+			lost := append(must(bucket.ListAll(w.Context(), parent.bucket, testRepo.DataPrefix()+"pins/")), bucket.Info{Key: testRepo.IndexKey()})
+			for _, o := range lost {
+				fork.loseLFS(o.Key)
+			}
+			if fork = w.start().on(child); forksAgain {
+				fork = fork.fork(grandchild)
+			}
+			main = fork.push("main", main, adding(blob(2, 10), main))
+			w.checkForkWithLFS(fork.repo, main, 1)
+			fork.with(func(_ *propose.Proposer, s *replica.Snapshot) {
+				own := must(s.FindLFS(w.Context(), replica.LFSReader{By: ann}, []string{key.OID}))
+				others := must(s.FindLFS(w.Context(), replica.LFSReader{By: wal.UploaderOf("bob")}, []string{key.OID}))
+				if len(own) == 0 || own[key.OID].Repo == testRepo || len(others) > 0 {
+					w.Errorf("Ann finds %v, and Bob %v; want a copy that is hers alone", own, others)
+				}
+			})
+		})
 	}
 }

@@ -114,6 +114,11 @@ func Do(ctx context.Context, c Target, r Request) (position wal.Position, err er
 		return 0, err
 	}
 	defer p.close()
+	if p.Stack == nil && p.Queue == nil { // Each landing has confirmed its own.
+		if err := confirmReceivedLFS(ctx, c, p.snapshot, p.Since, p.Actor, p.result); err != nil {
+			return 0, err
+		}
+	}
 	err = p.whileStale(ctx, func() (err error) {
 		position, err = p.log(ctx)
 		return err

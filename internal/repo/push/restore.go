@@ -178,10 +178,11 @@ func (r *restorer) receive(ctx context.Context) error {
 	}
 	r.notePack()
 	r.refs, r.wanted, err = r.writeTable(peeled(ctx, withPack(s.Objects(ctx), r.result), listed))
-	if err == nil {
-		r.describeSubmodules(ctx, s)
+	if err != nil {
+		return err
 	}
-	return err
+	r.describeSubmodules(ctx, s)
+	return confirmReceivedLFS(ctx, r.target, s, r.Since, r.Actor, r.result)
 }
 
 // checkWanted refuses the restore for what has happened since it was asked for.

@@ -157,6 +157,9 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	if err == nil && x.uploading {
 		from.hidden, err = x.ownHidden(x.r.Context(), s, oids)
 	}
+	if err == nil && x.uploading {
+		from.awaited, err = x.awaited(x.r.Context(), s, request.Objects...)
+	}
 	return objects, from, err
 }
 
@@ -220,10 +223,12 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 	switch {
 	case !wal.ValidOID(p.OID) || p.Size < 0:
 		return refused(http.StatusUnprocessableEntity, "malformed oid or size")
-	case upload && stored != nil && stored.size == p.Size && !stored.marked:
+	case upload && stored != nil && stored.size == p.Size && !stored.marked && !from.awaited.oids[p.OID]:
 		return objectAnswer{pointer: p}
 	case stored == nil && from.isPurged(p.OID, p.Size):
 		return refused(http.StatusGone, purgedMessage)
+	case from.awaited.refuses(p.OID):
+		return refused(http.StatusUnprocessableEntity, unknownUploaderMessage)
 	case upload && p.Size > from.maxBytes:
 		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", from.maxBytes)
 	case !upload && stored == nil:

@@ -112,6 +112,7 @@ func TestScope(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	s, content := c.Servers[0], noise(1, 100)
+	change(t, c, "PUT", "acme/web")
 	put(t, s, c.Token, "acme/web", content, http.StatusOK)
 	reader, stranger := c.Mint(auth.Grant{Access: auth.Read}), c.Mint(auth.Grant{Repos: []string{"rival/*"}})
 

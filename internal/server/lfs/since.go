@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 )
 
@@ -30,6 +32,34 @@ func (x *exchange) bindToLink() error {
 	}
 	x.caller.Begin(access.NamedAt(wal.Position(since)))
 	return nil
+}
+
+// An awaited is the uploads to which the repository points already, so that no later change can confirm them. They are
+// confirmed at once if the uploader has pushed to this repository. Otherwise anyone could lay a pointer in wait for a stale one.
+type awaited struct {
+	oids      map[string]bool
+	hasPushed bool
+}
+
+const unknownUploaderMessage = "a repository of this name was deleted, and this upload may be meant for that one; " +
+	"push any branch to this one, as with git push --no-verify, and upload again"
+
+func (a awaited) refuses(oid string) bool { return a.oids[oid] && !a.hasPushed }
+
+func (x *exchange) awaited(ctx context.Context, s *replica.Snapshot, uploads ...pointer) (a awaited, err error) {
+	if format := x.caller.Format(); format < wal.Format10 || !s.UploadsArePrivate(format) || s.Life != wal.Alive {
+		return a, nil
+	}
+	sizes := map[string]int64{}
+	for _, p := range uploads {
+		if wal.ValidOID(p.OID) {
+			sizes[p.OID] = p.Size
+		}
+	}
+	if a.oids, err = s.AwaitedLFS(ctx, sizes); err == nil && len(a.oids) > 0 {
+		a.hasPushed, err = s.HasPushed(ctx, x.caller.Actor())
+	}
+	return a, err
 }
 
 // staleUploadsLast is how long after a deletion an upload may be meant for that repository, as far as level 8 heeds.

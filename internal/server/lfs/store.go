@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -55,6 +56,8 @@ type store struct {
 	tooSoon error
 	// hidden is [exchange.ownHidden] of a batch of uploads.
 	hidden map[string]wal.LFSKey
+	// awaited is [exchange.awaited] of one.
+	awaited awaited
 }
 
 // An object is a stored key, whose bytes have not been checked.
@@ -100,12 +103,8 @@ func validOIDs(oids []string) []string {
 
 // claimant says whose hidden or private uploads the request finds.
 func (x *exchange) claimant(s *replica.Snapshot) wal.Uploader {
-	switch alive := s.Life == wal.Alive; {
-	case s.UploadsArePrivate(x.caller.Format()):
-	case alive && x.uploading:
+	if x.uploading && s.Life == wal.Alive && !s.UploadsArePrivate(x.caller.Format()) {
 		return wal.Uploader{} // This upload is for all readers, so a hidden one cannot stand for it.
-	case !alive && !x.uploading:
-		return wal.Everyone // Whoever may read the name could have read the repository that they were meant for.
 	}
 	return x.caller.LFS().Uploader()
 }
@@ -156,8 +155,15 @@ func (o *object) markKey() wal.LFSKey {
 // put stores content whose hash has been checked. If the repository itself has had the
 // object already it takes the same key, which repairs the object for its forks too.
 func (x *exchange) put(ctx context.Context, s *replica.Snapshot, oid string, content io.ReaderAt, size int64) (wal.LFSKey, error) {
+	wanted, err := x.awaited(ctx, s, pointer{oid, size})
+	if err != nil {
+		return wal.LFSKey{}, err
+	} else if wanted.refuses(oid) {
+		return wal.LFSKey{}, refuse(http.StatusUnprocessableEntity, unknownUploaderMessage)
+	}
 	keys, err := x.keysOf(ctx, s, oid)
 	key, named := keys[oid]
+	isConfirmed := wanted.oids[oid] || (named && !key.Private.Unconfirmed && !s.LineageToPush()[0].LFS.Hides(key)) || x.caller.Format() < wal.Format10
 	var o *object
 	if err == nil && named && key.Repo == s.Repo && key.Born >= s.OldestLFSFolder() {
 		o, err = x.stat(ctx, key)
@@ -170,6 +176,7 @@ func (x *exchange) put(ctx context.Context, s *replica.Snapshot, oid string, con
 	if err != nil {
 		return key, err
 	}
+	key.Private.Unconfirmed = key.IsPrivate() && !isConfirmed
 	// A whole one is left alone. Each write of it would hold up the record of any other upload that is ending.
 	if o != nil && o.size == size && size <= maxCheckBytes && o.check(ctx) == nil {
 		_, err = io.Copy(io.Discard, io.NewSectionReader(content, 0, size)) // A disk that damages uploads is still reported.

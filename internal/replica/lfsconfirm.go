@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/catalog"
+	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// maxConfirmingEntries is how many keys are confirmed one by one. More take a table, for which rivals race.
+	maxConfirmingEntries = 4
+	// maxOddSearchBytes is the size of the packs up to which an upload looks for odd pointers.
+	maxOddSearchBytes = 64 << 20
+	// maxPusherEvents bounds the search for a subject's last push.
+	maxPusherEvents = 100_000
+)
+
+// ConfirmLFS returns the entries that confirm a subject's uploads of some objects. See [wal.PrivateLFS].
+func (s *Snapshot) ConfirmLFS(ctx context.Context, by wal.Uploader, oids []string) (entries []wal.Entry, _ error) {
+	found, err := s.FindLFS(ctx, LFSReader{By: by, Uploads: true}, oids)
+	if err != nil {
+		return nil, err
+	}
+	var keys []wal.LFSKey
+	for _, key := range found {
+		if key.Private.Unconfirmed {
+			keys = append(keys, key.Confirmed())
+		}
+	}
+	// An inherited key may be replaced by a copy meanwhile, which only a table's entry notices.
+	isInherited := func(key wal.LFSKey) bool { return key.Incarnation != s.NewLFSKey("").Incarnation }
+	isFull := len(s.LineageToPush()[0].LFS.Recent)+len(keys) > wal.MaxRecentLFS
+	if len(keys) > maxConfirmingEntries || isFull || slices.ContainsFunc(keys, isInherited) {
+		e, err := catalog.Flush(ctx, s.replica.set.config.Bucket, s.State, keys...)
+		return []wal.Entry{e}, err
+	}
+	for _, key := range keys {
+		entries = append(entries, wal.Entry{AddLFS: &wal.AddLFS{Key: key, Folder: s.LFSFolder()}})
+	}
+	return entries, nil
+}
+
+// AwaitedLFS returns those of some objects, given with their sizes, to which the repository points, and which it does not show.
+func (s *Snapshot) AwaitedLFS(ctx context.Context, sizes map[string]int64) (map[string]bool, error) {
+	objects := s.Objects(ctx)
+	var unpointed []string
+	for oid, size := range sizes {
+		if _, pointed, err := objects.Find(git.LFSPointerID(s.ObjectHash, oid, size)); err != nil {
+			return nil, err
+		} else if !pointed {
+			unpointed = append(unpointed, oid)
+		}
+	}
+	var searchedBytes int64
+	for _, p := range s.Packs {
+		if !p.LargeBlobs {
+			searchedBytes += p.Link.Size
+		}
+	}
+	if len(unpointed) > 0 && searchedBytes <= maxOddSearchBytes {
+		var err error
+		if unpointed, err = objects.WithoutOddPointer(unpointed); err != nil {
+			return nil, err
+		}
+	}
+	awaited := map[string]bool{}
+	for oid := range sizes {
+		if !slices.Contains(unpointed, oid) {
+			awaited[oid] = true
+		}
+	}
+	shown, err := s.FindLFS(ctx, LFSReader{}, slices.Collect(maps.Keys(awaited)))
+	maps.DeleteFunc(awaited, func(oid string, _ bool) bool { return shown[oid].OID != "" })
+	return awaited, err
+}
+
+// HasPushed reports whether the latest events show that a subject has given this repository refs, and not an earlier one of its name.
+func (s *Snapshot) HasPushed(ctx context.Context, subject string) (bool, error) {
+	left := maxPusherEvents
+	q := history.Query{After: max(history.Oldest(s.State), s.Born-1), Through: s.Position, Backward: true}
+	for e, err := range history.Select(ctx, s.State, s.ReadFile, q) {
+		left--
+		if err != nil || left < 0 {
+			return false, err
+		}
+		givesRefs := slices.Contains([]wal.EventKind{wal.EventPush, wal.EventRestore, wal.EventFork, wal.EventUndelete}, e.Kind)
+		if givesRefs && (e.Actor == subject || slices.ContainsFunc(e.Landed, func(l wal.Landed) bool { return l.Actor == subject })) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
