@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// Until a fold and a checkpoint, a replica keeps each small pack, and about entryBytes for each entry.
-	entryBytes = 1 << 10
+	// Until a fold and a checkpoint, a replica keeps each small pack with about listedBytes more, and about entryBytes for each entry.
+	listedBytes = 1000
+	entryBytes  = 1 << 10
+	// A repository with less than fewUnfoldedBytes of that is not refused for the sake of others.
+	fewUnfoldedBytes = 256 << 10
 	// A primary that lets overdueBytes of that pile up may be unable to fold, as when its disk is full.
 	overdueBytes = 64 << 20
 	// A receipt takes about receiptGrowth times its stored bytes in memory.
@@ -30,8 +33,8 @@ type memoryUse struct {
 	heapBytes, headBytes atomic.Int64
 	// foldedBytes is the part of that which is in [packList.folded].
 	foldedBytes atomic.Int64
-	// stateBytes and receiptBytes are the sums of theirs.
-	stateBytes, receiptBytes atomic.Int64
+	// stateBytes, receiptBytes and unfoldedBytes are the sums of theirs.
+	stateBytes, receiptBytes, unfoldedBytes atomic.Int64
 }
 
 func (f *Files) countHeap(bytes int64) {
@@ -130,5 +133,11 @@ func (v *readState) unfoldedBytes() int64 {
 	if v == nil || v.state.Life != wal.Alive {
 		return 0
 	}
-	return v.packs.unfoldedBytes + entryBytes*v.state.EntriesAfter(v.head.Index.Checkpoint.Position)
+	return v.packs.unfoldedBytes + listedBytes*v.packs.unfolded + entryBytes*v.state.EntriesAfter(v.head.Index.Checkpoint.Position)
+}
+
+// hasTooMuchUnfolded is true once that is a quarter of the memory in one replica, or half in all.
+func (r *Replica) hasTooMuchUnfolded() bool {
+	own, memoryBytes := r.log.observe().current.unfoldedBytes(), r.set.config.MemoryBytes
+	return own >= memoryBytes/4 || (own >= fewUnfoldedBytes && r.set.memory.unfoldedBytes.Load() >= memoryBytes/2)
 }

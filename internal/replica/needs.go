@@ -84,10 +84,10 @@ func (r *Replica) reportOverdue(refusing bool) {
 	r.set.report(Overdue{Repo: r.repo, Place: place, Refusing: refusing})
 }
 
-// CheckRoom fails if the replica has no memory for an entry. That is so of a push once nobody has managed to fold a
-// quarter of the server's memory, and of a restore while another of its owner's is waiting.
+// CheckRoom fails if the replica has no memory for an entry. That is so of a push once too many are waiting
+// to be folded, and of a restore while another of its owner's is waiting.
 func (r *Replica) CheckRoom(e *wal.Entry) error {
-	if e.Push != nil && r.log.observe().current.unfoldedBytes() >= r.set.config.MemoryBytes/4 {
+	if e.Push != nil && r.hasTooMuchUnfolded() {
 		r.reportOverdue(true)
 		return errUnfolded
 	}

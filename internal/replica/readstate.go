@@ -63,6 +63,7 @@ func (f *follower) setCurrentLocked(v *readState) {
 		f.current.pin.release()
 		f.set.memory.headBytes.Add(-int64(f.current.head.Size()))
 	}
+	f.set.memory.unfoldedBytes.Add(v.unfoldedBytes() - f.current.unfoldedBytes())
 	f.current = v
 	f.backlog.reach(v)
 	f.backlog.judge(f.progress, f.set.config.MemoryBytes)

@@ -41,14 +41,13 @@ func (c criterion) passes(o *Object) bool { return c == nil || c(*o) }
 // add changes nothing that the finder shares with its copies.
 func (x *finder) add(files []*File) {
 	var large []member
-	small, keys := make([]member, 0, len(files)), make([]groupKey, 0, usualRows*len(files))
+	small := newGrouper(x.groups, len(files))
 	for i, f := range files {
 		grouped := false
 		if f.keys.Load() != nil || (f.hasIndexInTail() && f.count <= maxGroupedRows) {
-			keys, grouped = appendKeys(keys, f, len(small), false)
+			grouped = small.add(member{f, x.count + i}, false)
 		}
 		if grouped {
-			small = append(small, member{f, x.count + i})
 			x.groupsUnopened = x.groupsUnopened || !f.IsOpen()
 		} else { // If f is damaged, lookups will report it.
 			large = append(large, member{f, x.count + i})
@@ -57,10 +56,8 @@ func (x *finder) add(files []*File) {
 	if len(large) > 0 {
 		x.shelf = &shelf{members: slices.Concat(x.shelf.members, large)}
 	}
-	if len(keys) > 0 {
-		x.groups = addGroup(x.groups, small, keys)
-		x.groupedForms += len(keys)
-	}
+	x.groups = small.flush()
+	x.groupedForms += small.forms
 	x.count += len(files)
 }
 

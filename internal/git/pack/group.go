@@ -12,6 +12,8 @@ const (
 	// maxGroupedRows is the size of the largest pack that joins a group.
 	maxGroupedRows = 1<<keyRowBits - 1
 	keyRowBits     = 12
+	// maxGroupedFiles is how many files the rest of a key's lower half can number.
+	maxGroupedFiles = 1 << (32 - keyRowBits)
 	// A small push has about usualRows objects.
 	usualRows = 8
 	// groupRatio is the least factor between the sizes of a Set's groups.
@@ -66,13 +68,49 @@ func appendKeys(keys []groupKey, f *File, n int, onlyTail bool) ([]groupKey, boo
 	return keys, true
 }
 
-// addGroup returns groups, largest first, with files added. It changes none of
+// A grouper adds files to some groups, and changes none of those.
+type grouper struct {
+	groups []*group
+	// forms counts the keys that it has added.
+	forms int
+	files []member
+	keys  []groupKey
+}
+
+func newGrouper(groups []*group, files int) *grouper {
+	files = min(files, maxGroupedFiles)
+	return &grouper{groups: groups, files: make([]member, 0, files), keys: make([]groupKey, 0, usualRows*files)}
+}
+
+// add fails as [appendKeys] does.
+func (b *grouper) add(m member, onlyTail bool) (ok bool) {
+	if len(b.files) == maxGroupedFiles {
+		b.flush()
+	}
+	if b.keys, ok = appendKeys(b.keys, m.File, len(b.files), onlyTail); ok {
+		b.files = append(b.files, m)
+	}
+	return ok
+}
+
+// flush returns the groups, with all that has been added.
+func (b *grouper) flush() []*group {
+	if len(b.keys) > 0 {
+		b.groups = addGroup(b.groups, b.files, b.keys)
+		b.forms += len(b.keys)
+	}
+	b.files, b.keys = b.files[:0], b.keys[:0]
+	return b.groups
+}
+
+// addGroup returns groups, oldest first, with up to maxGroupedFiles added. It changes none of
 // its arguments, and reads no File.
 func addGroup(groups []*group, files []member, keys []groupKey) []*group {
-	keep, slots := len(groups), 2*len(keys)
-	for keep > 0 && len(groups[keep-1].slots) < groupRatio*slots {
+	keep, slots, count := len(groups), 2*len(keys), len(files)
+	for keep > 0 && len(groups[keep-1].slots) < groupRatio*slots && count+len(groups[keep-1].files) <= maxGroupedFiles {
 		keep--
 		slots += len(groups[keep].slots)
+		count += len(groups[keep].files)
 	}
 	g := &group{slots: make([]groupKey, slots)}
 	for _, old := range groups[keep:] {

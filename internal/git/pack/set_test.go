@@ -250,3 +250,22 @@ func BenchmarkSet(b *testing.B) {
 		}
 	})
 }
+
+// A replica lists a pack for each push while folds fail, so a group's keys may not be able to number them all.
+func TestSetFindsObjectsAmongOverAMillionPacks(t *testing.T) {
+	const blobs = 3
+	fillers := slices.Repeat([]*File{store(t)}, 1<<20)
+	first, second, third := store(t, form{0, blobs, 0}), store(t, form{1, blobs, 0}), store(t, form{2, blobs, 0})
+	all := slices.Concat([]*File{first}, fillers, []*File{second, third})
+	half := len(all) / 2
+	for name, s := range map[string]*Set{
+		"at once":   NewSet(nil, all...),
+		"in halves": NewSet(nil, all[:half]...).With(all[half:]...),
+	} {
+		for n, want := range []*File{first, second, third} {
+			if o, err := s.Oldest(blobID(n)); err != nil || o.File != want {
+				t.Errorf("%s: blob %d is not found in its pack: %v", name, n, err)
+			}
+		}
+	}
+}

@@ -24,7 +24,7 @@ func (t Tails) Bytes() int64 { return t.young.bytes + t.old.bytes }
 
 // With adds the tails of those files that are open, and lets go of the oldest if they take over limitBytes.
 func (t Tails) With(files []*File, limitBytes int64) Tails {
-	added, keys := make([]member, 0, len(files)), make([]groupKey, 0, usualRows*len(files))
+	added := make([]member, 0, len(files))
 	var bytes int64
 	for _, f := range slices.Backward(files) {
 		if !f.IsOpen() || f.tailStart() >= f.rowsStart || f.count > maxGroupedRows || bytes+int64(len(f.tail)) > limitBytes {
@@ -37,14 +37,15 @@ func (t Tails) With(files []*File, limitBytes int64) Tails {
 		added = append(added, member{File: f})
 	}
 	slices.Reverse(added) // The form that is indexed first is found, and a later one may be a delta that leads back to itself.
-	for i, m := range added {
-		keys, _ = appendKeys(keys, m.File, i, true)
-	}
 	if t.young.bytes > 0 && t.young.bytes+bytes > limitBytes/2 {
 		t = Tails{old: t.young}
 	}
-	if len(keys) > 0 {
-		t.young = tailIndex{addGroup(t.young.groups, added, keys), t.young.bytes + bytes}
+	young := newGrouper(t.young.groups, len(added))
+	for _, m := range added {
+		young.add(m, true)
+	}
+	if groups := young.flush(); young.forms > 0 {
+		t.young = tailIndex{groups, t.young.bytes + bytes}
 	}
 	if t.Bytes() > limitBytes {
 		t.old = tailIndex{}
