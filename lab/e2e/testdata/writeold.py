@@ -5,14 +5,14 @@ formatN/bucket.zip has a folder bucket with every kind of entry, and answers.jso
 that build answered about it. Records, pages and ref tables that were swept are put back, so that each
 log can also be replayed from its start. From format 5 on, formatN/copy.zip has that build's copy of the bucket.
 
-Format 4 is 5935a5c, 5 is 21e623d, 6 is 392d35b, 7 is 4cf4473d, and 8 is f9f247db.
+Format 4 is 5935a5c, 5 is 21e623d, 6 is 392d35b, 7 is 4cf4473d, 8 is f9f247db, and 9 is 81d06a91.
 The bucket.zip of format 7 has only what format 4 has, and its features.zip has the rest.
 """
 import contextlib, hashlib, http.client, http.server, json, os, pathlib, random, shutil, subprocess, sys, tempfile, threading, time
 
 version, kedge, port = int(sys.argv[1]), os.path.abspath(sys.argv[2]), int(sys.argv[3])
-# Ref tables of many blocks and derived files take most of the room, so only the oldest and the newest format have them.
-is_large = version in (4, 8)
+# Ref tables of many blocks and derived files take most of the room, so only some formats have them.
+has_many_refs, has_derived_files = version in (4, 8), version in (4, 8, 9)
 work = pathlib.Path(tempfile.mkdtemp())
 out, secret = work / "out", "a secret that only this test bucket has"
 bucket = out / "bucket"
@@ -42,6 +42,8 @@ def send(method, path, body=None, headers={}):
 
 def api(method, path, body=None):
     status, text = send(method, "/api/v1/" + path, body and json.dumps(body))
+    if status == 428:
+        return api(method, path + "?since=any", body)
     assert status < 300, (path, text)
     return json.loads(text.splitlines()[-1]) if text else None
 
@@ -213,7 +215,7 @@ api("POST", "repos", {"name": "acme/web"})
 api("POST", "repos/acme/web/hooks", {"url": f"http://127.0.0.1:{port + 1}/"})
 api("DELETE", "repos/acme/web/hooks/" + api("POST", "repos/acme/web/hooks", {"url": f"http://127.0.0.1:{port + 1}/brief"})["id"])
 push("acme/web")
-api("POST", "repos/acme/web/refs", {"updates": [{"ref": f"refs/many/{i}", "new": git("rev-parse", "HEAD")} for i in range(10050 if is_large else 50)]})
+api("POST", "repos/acme/web/refs", {"updates": [{"ref": f"refs/many/{i}", "new": git("rev-parse", "HEAD")} for i in range(10050 if has_many_refs else 50)]})
 work_on("acme/web", 1)
 api("PATCH", "repos/acme/web/settings", {"protections": [{"pattern": "release", "no_force": True}], "expiries": [{"prefix": "topic", "seconds": 86400}]})
 assert collect("acme/web") == 0
@@ -246,7 +248,7 @@ receiver.shutdown()
 receiver.server_close()
 work_on("acme/web", 3)
 
-if is_large:  # Enough objects for derived files.
+if has_derived_files:  # Enough objects for derived files.
     run("git", "init", "-qb", "main", "wide")
     stream = "".join(f"commit refs/heads/main\ncommitter test <test@example.com> {c} +0000\ndata 0\n" +
                      "".join(f"M 644 inline {c}/{f}\ndata 5\n{c:02}{f:02}\n" for f in range(64)) for c in range(63))
@@ -255,7 +257,7 @@ if is_large:  # Enough objects for derived files.
     assert collect("acme/wide") == 0
 
 # Writes that this build refuses, and that every later one must.
-refusals, waiting = [], ""
+refusals, waiting, candidate = [], "", ""
 
 
 def begin_history():
@@ -306,10 +308,34 @@ if version >= 6:
     for repo in "acme/leaky", "ann/leaky":
         refused(repo, "commits", adding("a leaked secret"))
 
+if version >= 9:
+    def candidate_of(repo):
+        while not (listed := git("ls-remote", url(repo), "refs/queue/*")):
+            time.sleep(0.05)
+        return listed.split()[0]
+
+    begin_history()
+    push("acme/queued")
+    api("PATCH", "repos/acme/queued/settings", {"protections": [{"pattern": "main", "queue": True, "required_checks": [{"name": "test"}]}]})
+    for state in "success", "failure", "pending":
+        git("fetch", "-q", url("acme/queued"), "main")
+        git("reset", "-q", "--hard", "FETCH_HEAD")
+        push("acme/queued", "HEAD:refs/for/main", "-o", "wait", "-o", "strategy=squash")
+        run(kedge, "check", "report", "acme/queued", git("rev-parse", "HEAD"), "test", "success")
+        candidate = candidate_of("acme/queued")
+        run(kedge, "check", "report", "acme/queued", candidate, "test", state)
+        while state != "pending" and git("ls-remote", url("acme/queued"), "refs/queue/*", "refs/waits/*"):
+            time.sleep(0.05)
+    refused("acme/queued", "commits", adding("not queued"))
+
+    push("acme/reverted")
+    push("acme/reverted", "HEAD:refs/for/main")
+    keyed("acme/reverted", "reverts", "reverted", {"commit": git("rev-parse", "HEAD"), "target": "main"})
+
 revoked = mint("revoked")
 run(kedge, "token", "revoke", revoked)
 
-living = [r["name"] for r in api("GET", "repos")["repos"]]
+living = [r["name"] for r in api("GET", "repos")["repos"] if r["name"] != "old/open"]  # Its index has been put aside.
 requests = [("GET", "/api/v1/tokens/self", None, {"Authorization": "Bearer " + revoked})] + repeats
 for repo in living + ["acme/deleted", "old/purged"]:
     paths = ["", "/settings", "/hooks", "/deletions", "/refs?limit=30", "/commits?limit=3", "/events?order=desc&ref=main"]
@@ -335,7 +361,8 @@ if version >= 8:
     for folder in "index", "data":
         (work / folder).rename(bucket / folder / "old/open")
     lfs["old/open"] = {}
-said = {"secret": secret, "token": token, "answers": answers, "lfs": lfs, "refusals": [dict(zip(fields, r)) for r in refusals], "waiting": waiting}
+said = {"secret": secret, "token": token, "answers": answers, "lfs": lfs, "refusals": [dict(zip(fields, r)) for r in refusals], "waiting": waiting,
+        "candidate": candidate}
 
 
 def archive(folder, name):
