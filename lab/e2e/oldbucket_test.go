@@ -58,6 +58,10 @@ func eachOldBucket(t *testing.T, test func(*testing.T, *oldBucket)) {
 			t.Run(fmt.Sprint(format, "-", filepath.Base(path)), func(t *testing.T) {
 				b := unpackOld(t, path)
 				b.format = format
+				for i := 0; format < wal.Format9 && i < len(b.Answers); i++ {
+					// That expiry has always covered every name that starts so, which now takes a star to say.
+					b.Answers[i].Answer = strings.ReplaceAll(b.Answers[i].Answer, `"prefix":"refs/heads/topic"`, `"prefix":"refs/heads/topic*"`)
+				}
 				test(t, b)
 			})
 		}
@@ -165,8 +169,7 @@ func (a oldAnswer) check(t *testing.T, s *server, token string) {
 	status, text := s.Do(a.Method, a.Path, token, strings.NewReader(a.Body), headers...)
 	var got, want any
 	json.Unmarshal([]byte(text), &got)
-	// That expiry has always covered every name that starts so, which now takes a star to say.
-	json.Unmarshal([]byte(strings.ReplaceAll(a.Answer, `"prefix":"refs/heads/topic"`, `"prefix":"refs/heads/topic*"`)), &want)
+	json.Unmarshal([]byte(a.Answer), &want)
 	if status != a.Status || !includes(got, want) {
 		t.Errorf("%s %s %s gives\n%d %.1500s\nwant\n%d %.1500s", a.Method, a.Path, a.Body, status, text, a.Status, a.Answer)
 	}
