@@ -1,13 +1,9 @@
 package cache
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"os"
-	"sync"
 	"syscall"
-	"time"
 )
 
 const (
@@ -58,37 +54,6 @@ func (c *Cache) Room() int64 { return c.disk.roomBytes() }
 
 // Spare returns the room for blocks that nobody needs yet, which may evict nothing.
 func (c *Cache) Spare() int64 { return c.Room() - c.Usage() }
-
-// A probe is the last test of the disk.
-type probe struct {
-	mu  sync.Mutex
-	at  time.Time
-	err error
-}
-
-// Probe returns why a small temporary file could not be written, just now or within the last second.
-func (c *Cache) Probe() error {
-	p := &c.probe
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if time.Since(p.at) >= time.Second {
-		p.at, p.err = time.Now(), c.folder.tryFile()
-	}
-	return p.err
-}
-
-func (f *folder) tryFile() error {
-	if err := f.prepare(); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(f.tempDir, "probe-")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(make([]byte, 4<<10))
-	_ = os.Remove(file.Name()) // A wipe may have come first.
-	return errors.Join(err, file.Close())
-}
 
 // LimitFiles bounds the files that have blocks on the disk, each of which keeps a descriptor. It must come before any other use.
 func (c *Cache) LimitFiles(count int64) { c.limitFiles = min(count, maxOpenFiles) }

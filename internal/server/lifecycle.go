@@ -115,12 +115,15 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 	}
 }
 
+// The disk is tested at one in diskWatchGaps of the looks at storage.
+const diskWatchGaps = 3
+
 // watchStorage keeps the server out of its peers' rankings while it cannot reach
-// the bucket. It returns when ctx ends, serving fails or the server must start again.
+// the bucket, or its disk would fail a job. It returns when ctx ends, serving fails or the server must start again.
 func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 	ticker := time.NewTicker(watchGap)
 	defer ticker.Stop()
-	for astray := false; ; {
+	for ticks, astray, diskFault := 0, false, ""; ; ticks++ {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -131,8 +134,11 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 		if err := s.watchFence(ctx); err != nil {
 			return err
 		}
+		if ticks%diskWatchGaps == 0 {
+			diskFault = s.diskFault()
+		}
 		// Storage is only asked after it has failed, so an idle server is silent.
-		s.cluster.SetReady(!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil)
+		s.cluster.SetReady(diskFault == "" && (!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil))
 		if s.pinned.Astray() && !astray && !s.fence.Stopped() {
 			s.Log.Error(otherStore)
 		}

@@ -431,5 +431,6 @@ func (s *server) stop() {
 		s.Log.Warn("unclean stop", "error", err)
 	}
 	s.replicas.Close()
+	s.fence.Flush()
 	s.uploadPack.Close()
 }

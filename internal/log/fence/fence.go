@@ -52,6 +52,8 @@ type Fence struct {
 	// seen is kept in file too, unless that is empty.
 	seen memory
 	file string
+	// saved is nil unless file is being written, and is closed after that.
+	saved chan struct{}
 	// kept has the repositories that are in use, and recent the others that were seen last.
 	kept   map[wal.Repo]*sighting
 	recent *simplelru.LRU

@@ -55,6 +55,7 @@ func (w *world) start(address string) error {
 	w.client = w.store.Client()
 	w.fence = fence.New(fence.Config{Bucket: w.client})
 	w.fence.Begin(w.id(), address, w.file)
+	defer w.fence.Flush()
 	return w.fence.Review(w.Context())
 }
 
@@ -96,6 +97,7 @@ func (w *world) read(repo wal.Repo) error {
 
 // look reads all that can show a rollback.
 func (w *world) look() error {
+	defer w.fence.Flush()
 	_, _, err := w.fence.Get(w.Context(), age.Key, bucket.Absent)
 	if errors.Is(err, bucket.ErrNotFound) {
 		err = nil

@@ -90,11 +90,37 @@ func (f *Fence) seeCounter(ctx context.Context, before age.Mark, stored []byte) 
 	defer f.mu.Unlock()
 	if found != f.seen.Counter && !found.Precedes(f.seen.Counter) {
 		f.seen.Counter = found
-		if f.file != "" {
-			f.seen.save(f.file)
+		if f.file != "" && f.saved == nil {
+			f.saved = make(chan struct{})
+			go f.saveMemory()
 		}
 	}
 	return nil
+}
+
+// saveMemory writes what has been seen until the file has the latest. Nothing waits for it, since the disk may stall.
+func (f *Fence) saveMemory() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for saved := (memory{}); saved != f.seen; {
+		saved = f.seen
+		file := f.file
+		f.mu.Unlock()
+		saved.save(file)
+		f.mu.Lock()
+	}
+	close(f.saved)
+	f.saved = nil
+}
+
+// Flush returns once the file has what has been seen.
+func (f *Fence) Flush() {
+	f.mu.Lock()
+	saved := f.saved
+	f.mu.Unlock()
+	if saved != nil {
+		<-saved
+	}
 }
 
 // Review reads whether the cluster is stopped, and stops it if the whole bucket has gone back. It then fails with [ErrStopped]. A restore that

@@ -188,6 +188,10 @@ func relayToPrimary(x *exchange, c collection) (bool, error) {
 		if json.Unmarshal(lines.Bytes(), &line) != nil || isServersOwn(line.Error) {
 			break
 		}
+		// A server whose disk has stalled goes on saying that it is alive.
+		if line == (JobLine[struct{}]{}) && !slices.Contains(x.Peers.Rank(string(x.caller.Repo())), primary) {
+			break
+		}
 		if err := x.w.Send([]byte(x.hideAncestors(lines.Text()) + "\n")); err != nil || line.Report != nil || line.Error != nil {
 			return true, err
 		}

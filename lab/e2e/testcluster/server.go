@@ -113,7 +113,11 @@ func (s *Server) Kill() {
 // Wipe removes the cache folder, whether or not the server is up.
 func (s *Server) Wipe() {
 	s.cluster.t.Helper()
-	must(s.cluster.t, os.RemoveAll(s.Cache))
+	gone := s.Cache + ".wiped" // A running server makes its folder again at any moment.
+	if err := os.Rename(s.Cache, gone); !os.IsNotExist(err) {
+		must(s.cluster.t, err)
+	}
+	must(s.cluster.t, os.RemoveAll(gone))
 }
 
 // Log returns all that the server has logged, in all its runs.
