@@ -318,13 +318,14 @@ func (f *flight) bytes() []byte {
 // fly returns a finished flight that has the first of some chunks, or nil if the caller should look again.
 // If none is on its way, it waits for room in a lane and then calls read, for as many of the chunks as
 // nobody else is reading. So nobody waits for a read that is still queued in a slower lane.
-func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, read func(ctx context.Context, f *flight, count int) ([]byte, error)) (*flight, error) {
+func (s *Store) fly(ctx context.Context, l lane, bytes int64, ids []chunkID, read func(ctx context.Context, f *flight, count int) ([]byte, error)) (_ *flight, err error) {
 	if err := cmp.Or(context.Cause(ctx), s.ctx.Err()); err != nil {
 		return nil, err
 	}
 	ctx, done := s.config.Bucket.Wait(ctx)
 	defer done()
 	defer context.AfterFunc(s.ctx, done)()
+	defer func(begun time.Time) { bucket.Spend(ctx, begun, err) }(time.Now())
 
 	urgent := isUrgent(ctx, ids[0].key, l)
 	s.mu.Lock()

@@ -93,6 +93,8 @@ var _ Bucket = (*Monitor)(nil)
 
 type wait struct {
 	ticks int
+	// mostTicks, unless zero, is what the request's budget allows.
+	mostTicks int
 	// cancel is nil for a request that only wants storage watched.
 	cancel context.CancelCauseFunc
 }
@@ -129,11 +131,11 @@ func (m *Monitor) Unwrap() any { return m.inner.Bucket }
 func (m *Monitor) Watch() (done func()) { return m.add(new(wait)) }
 
 // Wait returns a context for a wait that depends on storage. It ends, with the
-// cause [ErrUnavailable], if storage is down. The request gives its processor back.
+// cause [ErrUnavailable], if storage is down or the budget of ctx runs out. The request gives its processor back.
 func (m *Monitor) Wait(ctx context.Context) (_ context.Context, done func()) {
 	cost.Of(ctx).Pause()
 	ctx, cancel := context.WithCancelCause(ctx)
-	remove := m.add(&wait{cancel: cancel})
+	remove := m.add(&wait{cancel: cancel, mostTicks: ticksLeft(ctx)})
 	return ctx, func() {
 		remove()
 		cancel(nil)
@@ -196,7 +198,8 @@ func (m *Monitor) tick() {
 	}
 	for w := range m.waits {
 		w.ticks++
-		if down && w.ticks >= graceTicks && w.cancel != nil {
+		isSpent := w.mostTicks > 0 && w.ticks > w.mostTicks
+		if w.cancel != nil && (isSpent || (down && w.ticks >= graceTicks)) {
 			w.cancel(ErrUnavailable)
 		}
 	}
@@ -384,6 +387,7 @@ func (m *Monitor) call(ctx context.Context, name, key string, send func(context.
 	}()
 	ctx, done := m.Wait(ctx)
 	defer done()
+	defer func(begun time.Time) { Spend(ctx, begun, err) }(time.Now())
 	m.mu.Lock()
 	recovered := m.recovered
 	m.calls++

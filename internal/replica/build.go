@@ -44,7 +44,7 @@ type step struct {
 // catchUp computes the state at head, from an earlier one if that will do. Every server replays the same
 // entries, so one that causes a panic must fail only its repository.
 func (b builder) catchUp(ctx context.Context, from *wal.State, head commit.Head) (step, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(bucket.WithBudget(ctx))
 	defer cancel()
 	checkpoint := head.Index.Checkpoint.Fingerprint()
 	if from != nil && from.Position+max(maxReplayPositions, wal.Position(len(from.Packs))) >= checkpoint.Position {

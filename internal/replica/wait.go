@@ -7,6 +7,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/base/phase"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -89,11 +90,15 @@ func (f *follower) await(ctx context.Context, ready func(progress) bool) (*readS
 	earlier := f.failure
 	failed := func() bool { return f.failure != earlier } //nolint:errorlint // It asks for a later failure, of any kind.
 	arrived := func() bool { return f.current != nil && ready(f.progress) }
-	for !arrived() {
+	for begun := time.Now(); !arrived(); {
+		var err error
 		if failed() {
-			return nil, f.failure
+			err = f.failure
+		} else {
+			err = f.waitLocked(ctx, func() bool { return arrived() || failed() })
 		}
-		if err := f.waitLocked(ctx, func() bool { return arrived() || failed() }); err != nil {
+		if err != nil {
+			bucket.Spend(ctx, begun, err)
 			return nil, err
 		}
 	}

@@ -66,7 +66,7 @@ func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, ha
 	ctx := phase.WithRequestID(r.Context(), id)
 	phase.Of(ctx).Note(slog.String("kind", kind))
 	trace.SpanFromContext(ctx).SetName(kind)
-	ctx = bucket.WithCaller(ctx, priorityOf(kind, r))
+	ctx = bucket.WithBudget(bucket.WithCaller(ctx, priorityOf(kind, r)))
 	done := o.storage.Watch()
 	defer done()
 

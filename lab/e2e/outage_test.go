@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -201,4 +202,31 @@ func beginGet(t *testing.T, c *cluster, s *server, path string) io.ReadCloser {
 		t.Fatal(err)
 	}
 	return response.Body
+}
+
+// The indexes still answer, so the store does not count as down, and each step that does without a file waits anew.
+func TestRequestsEndInAnOutageOfTheDataAlone(t *testing.T) {
+	long.Test(t)
+	c := start(t, config{})
+	s := c.Servers[0]
+	work := seed(t, c, s.Remote("acme/web"), files{"a": "0"})
+	for i := range 4 {
+		work.Commit(files{"a": fmt.Sprint("version ", i)})
+		work.Git("push", s.Remote("acme/web"), "main")
+	}
+	work.Commit(files{"a": "last"})
+	restartCold(s)
+	defer c.Fault("hang,key=data/").End()
+	var clients sync.WaitGroup
+	for _, command := range []string{"fetch", "push"} {
+		clients.Go(func() {
+			waited := testcluster.Stopwatch()
+			_, err := work.Try(nil, command, s.Remote("acme/web"), "main")
+			checkSays(t, fmt.Sprint(err), "storage is unreachable")
+			if took := waited(); took > refusalTime {
+				t.Errorf("the %s ended after %v", command, took)
+			}
+		})
+	}
+	clients.Wait()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/bucket"
 )
 
 // keepAliveGap is how often an idle stream sends a keep-alive.
@@ -73,7 +74,7 @@ func streamJob[Report any](x *exchange, work job[Report], send func(line []byte)
 	defer cancel()
 	var report Report
 	err := guard.Run(func() error { // The ticks must stop, or they would write to a request that has ended.
-		return x.Gate.UntilRevoked(ctx, x.grant, func(ctx context.Context) (err error) {
+		return x.Gate.UntilRevoked(bucket.WithoutBudget(ctx), x.grant, func(ctx context.Context) (err error) {
 			report, err = work(ctx, func(text string) { say(JobLine[Report]{Progress: x.hideAncestors(text)}) })
 			return err
 		})
