@@ -38,6 +38,8 @@ type Error struct {
 	Position uint64 `json:"position,omitempty"`
 	// Overtaken says that only a change after the request's position stood in its way. A caller who still means it may send it anew.
 	Overtaken bool `json:"overtaken,omitempty"`
+	// Suspended says that the refusal is for an owner's suspension, which may have begun after another copy of the request applied.
+	Suspended bool `json:"suspended,omitempty"`
 	// Source is the commit that an overtaken merge's source had at that position.
 	Source string `json:"source,omitempty"`
 	// Cause is the refusal that the client got, if it says "unknown_outcome" because that did not settle the call.

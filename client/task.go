@@ -41,7 +41,7 @@ func (c *Client) position(ctx context.Context, repo string) (_ uint64, absent *E
 	}
 	now, err := Call[struct{ Position uint64 }](ctx, c, http.MethodGet, "repos/"+repo, nil, nil)
 	// A token that one server refuses may still be good on another, so nothing more is sent with it.
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.isAnswer(false) && refusal.Code != "unauthenticated" {
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.isAnswer(false) && !refusal.isShutOut() {
 		return refusal.Position, refusal, nil
 	}
 	return now.Position, nil, err
@@ -302,12 +302,13 @@ func (c *Client) change(ctx context.Context, repo, route string, request any) (d
 		}
 		refusal, _ := errors.AsType[*Error](err)
 		isUnanswered := refusal == nil || refusal.Code == codeUnknown
-		isDoubted = isDoubted || (query != nil && isUnanswered)
+		// Access that was good a moment ago may also have been good for a copy of the request, which a proxy has sent.
+		hasEnded := refusal != nil && refusal.isShutOut()
+		isDoubted = isDoubted || (query != nil && (isUnanswered || hasEnded))
 		isAnswered := refusal != nil && refusal.isAnswer(isDoubted)
 		if (query != nil && !isAnswered) || (isDoubted && isKeyless) {
 			err = &Error{Status: http.StatusGatewayTimeout, Code: codeUnknown, Message: "the change may or may not have been made: " + err.Error(), Cause: refusal}
 		}
-		hasEnded := refusal != nil && refusal.Code == "unauthenticated"
 		if isAnswered || hasEnded || attempt == maxAttempts {
 			return done, err
 		}
@@ -330,6 +331,9 @@ func (c *Client) dateChange(ctx context.Context, repo string) (url.Values, error
 		return sinceQuery(now), nil
 	}
 }
+
+// isShutOut reports whether a refusal is of all that the token asks there, by its end or by a suspension.
+func (e *Error) isShutOut() bool { return e.Code == "unauthenticated" || e.Suspended }
 
 // isAnswer reports whether a refusal ends a call. If an earlier attempt had no answer, only the answer to its key does.
 func (e *Error) isAnswer(isDoubted bool) bool {

@@ -386,6 +386,7 @@
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
 1. [A push that was applied was told that it had lost a race](bugs/fixed/applied-push-called-overtaken.md)
+1. [A change that had applied was called refused](bugs/fixed/applied-undelete-is-called-damaged.md)
 1. [Asking about a cancelled change landed it](bugs/fixed/asking-lands-a-cancelled-change.md)
 1. [A squash that changed nothing was "not yet landed" for ever](bugs/fixed/asking-never-says-landed.md)
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
@@ -395,6 +396,7 @@
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
 1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
+1. [The clients denied a keyed change that had been made](bugs/fixed/client-denies-a-commit-that-was-made.md)
 1. [The three clients differed on odd names, cut downloads and gateways' errors](bugs/fixed/clients-differ.md)
 1. [`kedge clone URL ../x` cloned elsewhere after a symbolic link](bugs/fixed/clone-dot-dot-through-a-link.md)
 1. [`kedge clone` ignored settings that nobody had thought of](bugs/fixed/clone-ignores-fetch-setting.md)
@@ -460,6 +462,7 @@
 1. [`repo list` omits a repository whose index is lost](bugs/fixed/lost-index-is-not-listed.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
+1. [Among over a million unfolded packs, acknowledged commits were not found](bugs/fixed/million-unfolded-packs.md)
 1. [A mirror said that the source lacked an LFS object that the target had refused](bugs/fixed/mirror-blames-the-source-for-a-refused-lfs-object.md)
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
 1. [A mirror garbled a default branch whose name is not UTF-8](bugs/fixed/mirror-garbles-a-default-branch.md)
@@ -712,6 +715,7 @@
 1. [A mapped file that was cut short ended the process](bugs/fixed/cache-cut.md)
 1. [A checkpoint that could not be read was awaited for ever](bugs/fixed/checkpoint-awaited-for-ever.md)
 1. [The copier panicked on a fork of format 4](bugs/fixed/copier-panics-on-a-fork-of-format-4.md)
+1. [While folds failed, pushes were taken until the memory was gone](bugs/fixed/failing-folds-fill-memory.md)
 1. [`--follow` waited for ever for a landing that was dropped as it began](bugs/fixed/follow-misses-a-drop-at-once.md)
 1. [A fork could wait for its parent's checkpoint without a bound](bugs/fixed/fork-waits-without-bound.md)
 1. [A primary with a full disk filled the memory of every other server](bugs/fixed/full-disk-fills-peers.md)
@@ -738,6 +742,7 @@
 1. [A ref with a candidate's name and another value filled the log with refused steps](bugs/fixed/ref-with-a-candidates-name.md)
 1. [Tiny restores of large forks took a server past six times its memory](bugs/fixed/restores-fill-memory.md)
 1. [With no room for the snapshot pack, a depth-1 clone read the history many times](bugs/fixed/shallow-clone-without-room.md)
+1. [A stalled or full disk hung a server, and its peers went on giving it work](bugs/fixed/stalled-disk-hangs-reads.md)
 1. [One unanswered request stopped a mirror for good, in silence](bugs/fixed/stalled-source-hangs-mirror.md)
 1. [A starting server held every request for minutes if the store answered reads but not swaps](bugs/fixed/starting-server-holds-requests.md)
 1. [On a small cache, some steps of upkeep read the same blocks over and over](bugs/fixed/steps-of-upkeep-without-a-loan.md)
@@ -787,6 +792,7 @@
 1. [An empty file in a mirror's cache stopped it for good](bugs/fixed/damaged-cache-stops-a-mirror.md)
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/fixed/damaged-revocations-need-a-restart.md)
+1. [In an outage of the data alone, a clone took 36 s to fail](bugs/fixed/data-outage-outlasts-15s.md)
 1. [One deleted fork kept all the garbage of its parent's generation](bugs/fixed/deleted-fork-keeps-a-generation.md)
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
 1. [A delta needed more disk than the whole file, if that did not compress](bugs/fixed/delta-holds-a-file-three-times.md)

@@ -29,7 +29,7 @@ func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.
 	}
 	head, err := p.set.commits.Install(ctx, p.Repo(), checkpoint, latest)
 	if err != nil {
-		return false, fmt.Errorf("install a checkpoint: %w: %w", replica.ErrUnknown, err)
+		return false, replica.Unknown(fmt.Errorf("install a checkpoint: %w", err))
 	}
 	p.Learn(head, p.set.peers.Self())
 	return head.Index.Checkpoint.Position >= checkpoint.Position, nil

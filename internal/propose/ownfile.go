@@ -42,7 +42,7 @@ func (p *Proposer) UploadAgain(ctx context.Context, cause error, link bucket.Lin
 	if errors.Is(cause, replica.ErrUnknown) {
 		// If this fails, the file is reported as lost.
 		_ = scratch.Guard(func() error {
-			return fence.Of(p.set.storage).PutBack(ctx, p.Repo(), cause, link.Key, content, link.Size)
+			return fence.Of(p.set.storage).PutBack(ctx, p.Repo(), replica.CauseOf(cause), link.Key, content, link.Size)
 		})
 	}
 }

@@ -30,8 +30,8 @@ const (
 	submitGrace = 50 * time.Millisecond
 )
 
-// ErrForgotten comes with [replica.ErrUnknown] if the log no longer has the entry's verdict, as after a purge.
-var ErrForgotten = errors.New("the log has moved too far to tell")
+// ErrForgotten is the [replica.ErrUnknown] of an entry whose verdict the log no longer has, as after a purge.
+var ErrForgotten = replica.Unknown(errors.New("the log has moved too far to tell"))
 
 // decide sends a proposal to the committer, and watches the log for its verdict.
 //
@@ -161,7 +161,7 @@ func (p *Proposer) Vouch(ctx context.Context, state *wal.State, receipt *wal.Rec
 		err = p.makeDurable(ctx, receipt.Verdict.Position)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+		return replica.Unknown(err)
 	}
 	return nil
 }

@@ -25,12 +25,29 @@ var ErrOvertaken = errors.New("other changes kept coming first; try again")
 // may yet be. Whoever gets it must claim neither success nor failure.
 var ErrUnknown = errors.New("the outcome is unknown")
 
-// Unknown returns the [ErrUnknown] of a change that was sent, and then met an error. It is never also [ErrOvertaken], which would say that it was not applied.
+// An unknownError is an [ErrUnknown], and of no other class, since each of those says that nothing was changed.
+type unknownError struct {
+	// cause is what the change met after it was sent.
+	cause error
+}
+
+func (e *unknownError) Error() string { return fmt.Sprintf("%v: %v", ErrUnknown, e.cause) }
+func (*unknownError) Unwrap() error   { return ErrUnknown }
+
+// Unknown is the only way to make an [ErrUnknown]. A cause that has one is reduced to that.
 func Unknown(cause error) error {
-	if errors.Is(cause, ErrOvertaken) {
-		return fmt.Errorf("%w: other changes kept it from being confirmed", ErrUnknown)
+	if unknown, ok := errors.AsType[*unknownError](cause); ok {
+		return unknown
 	}
-	return fmt.Errorf("%w: %w", ErrUnknown, cause)
+	return &unknownError{cause}
+}
+
+// CauseOf returns what an [ErrUnknown] has met, or any other error as it is. It is for choosing what to do next, and not what to report.
+func CauseOf(err error) error {
+	if unknown, ok := errors.AsType[*unknownError](err); ok {
+		return unknown.cause
+	}
+	return err
 }
 
 // A Source takes a snapshot, as [Replica.Confirm] and [Replica.Recent] do.

@@ -39,6 +39,11 @@ export function isUnanswered(error: unknown): boolean {
   return !(error instanceof KedgeError) || error.code === "unknown_outcome";
 }
 
+/** Whether an error refuses all that the token asks there, by its end or by a suspension. */
+export function isShutOut(error: unknown): boolean {
+  return error instanceof KedgeError && (error.code === "unauthenticated" || Boolean(error.details.suspended));
+}
+
 /** Whether an error ends a call. If an earlier attempt had no answer, only the answer to its key does. */
 export function isAnswer(error: unknown, isDoubted: boolean): boolean {
   if (!(error instanceof KedgeError) || error.status === 429) return false;

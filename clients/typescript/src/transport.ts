@@ -1,7 +1,7 @@
 import { createHash, randomUUID } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
 import { mayHideACut, strictFetch } from "./download.js";
-import { hasCode, isAnswer, isUnanswered, KedgeError, notSent, unknownOutcome } from "./error.js";
+import { isAnswer, isShutOut, isUnanswered, KedgeError, notSent, unknownOutcome } from "./error.js";
 import type * as types from "./types.js";
 
 const maxAttempts = 8;
@@ -198,7 +198,7 @@ export class Transport {
       return await this.#describe(call);
     } catch (error) {
       // A token that one server refuses may still be good on another, so nothing more is sent with it.
-      if (!(error instanceof KedgeError) || error.code === "unauthenticated" || !isAnswer(error, false)) throw error;
+      if (!(error instanceof KedgeError) || isShutOut(error) || !isAnswer(error, false)) throw error;
       if (mustBeUsed && error.status === 404 && !error.details.position) throw error;
       return error.details.position ?? 0;
     }
@@ -215,10 +215,11 @@ export class Transport {
         call ??= withDefault(asked, "since", (await this.#position(asked, true)) || undefined);
         return await this.#once(call);
       } catch (error) {
-        isDoubted ||= call !== undefined && isUnanswered(error);
+        // Access that was good a moment ago may also have been good for a copy that a proxy has sent.
+        isDoubted ||= call !== undefined && (isUnanswered(error) || isShutOut(error));
         const isAnswered = isAnswer(error, isDoubted);
         if (isAnswered && (asked.guard === "key" || !isDoubted)) throw error;
-        if (isAnswered || hasCode(error, "unauthenticated") || attempt === maxAttempts || signal?.aborted) {
+        if (isAnswered || isShutOut(error) || attempt === maxAttempts || signal?.aborted) {
           throw call ? unknownOutcome(error) : error;
         }
       }

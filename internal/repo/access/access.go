@@ -67,6 +67,8 @@ type Denial struct {
 	Reason string
 	// Limit is nil unless one of the operator's limits is the reason.
 	Limit *limit.Exceeded
+	// Suspended says that it is for an owner's suspension.
+	Suspended bool
 }
 
 func (d *Denial) Error() string { return d.Reason }

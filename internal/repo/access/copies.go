@@ -3,7 +3,6 @@ package access
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ import (
 // a client chooses what label it sends, and two of them could share one.
 
 // ErrCopy takes the place of a refusal, if another copy of the request has been applied, or may have been.
-var ErrCopy = fmt.Errorf("%w: another copy of the request may have been applied", replica.ErrUnknown)
+var ErrCopy = replica.Unknown(errors.New("another copy of the request may have been applied"))
 
 // errCopyRefused is for a request that the log has refused before. Its client may have been told so, though the cause has passed.
 var errCopyRefused = &push.Refusal{Update: push.AllUpdates, Reason: "another copy of this push has been refused; push again"}

@@ -211,7 +211,7 @@ func (j *Job) Confirmed(ctx context.Context, fn func(context.Context, *replica.S
 
 // retryable reports whether a step that failed with err may succeed on a newer snapshot.
 func (j *Job) retryable(err error) bool {
-	if errors.Is(err, bucket.ErrUnavailable) {
+	if errors.Is(replica.CauseOf(err), bucket.ErrUnavailable) {
 		return false // Someone may be waiting for the job.
 	}
 	return errors.Is(err, replica.ErrOvertaken) || errors.Is(err, scratch.ErrDamaged) || errors.Is(err, replica.ErrUnknown) || j.Replica.Recover(err)

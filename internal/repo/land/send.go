@@ -3,6 +3,7 @@ package land
 import (
 	"cmp"
 	"context"
+	"errors"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -167,7 +168,7 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 			}
 			return receipt, nil
 		case wal.Forgotten:
-			return nil, fmt.Errorf("%w: the log has moved too far to tell", replica.ErrUnknown)
+			return nil, replica.Unknown(errors.New("the log has moved too far to tell"))
 		case wal.Pending:
 		}
 	}
@@ -175,7 +176,7 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 	if time.Since(o.sent) >= answerTimeout && time.Since(r.LastMoved()) > answerTimeout/2 {
 		l.Replicas.DoubtWritable()
 	}
-	return nil, fmt.Errorf("%w: no answer to a landing: %w", replica.ErrUnknown, cmp.Or(err, hangup.Check(ctx)))
+	return nil, replica.Unknown(fmt.Errorf("no answer to a landing: %w", cmp.Or(err, hangup.Check(ctx))))
 }
 
 // nextStacker prefers the repository's committer, which is the first to know each new value of a branch.

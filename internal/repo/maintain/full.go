@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // A collection and a sweep both write before they delete. On a store that is full, they first delete what needs no write.
@@ -62,7 +63,7 @@ func planGCIfWritable(ctx context.Context, j *job) (*sweepPlan, error) {
 // planGCMakingRoom is planGC. If the store refuses its writes, it sweeps what the log has already given up, and tries again.
 func planGCMakingRoom(ctx context.Context, j *job) (*sweepPlan, error) {
 	plan, refusal := planGCIfWritable(ctx, j)
-	if !errors.Is(refusal, bucket.ErrNoWrites) {
+	if !errors.Is(replica.CauseOf(refusal), bucket.ErrNoWrites) {
 		return plan, refusal
 	}
 	j.Progressf("The store takes no writes, so what has already been replaced is deleted first")
@@ -77,7 +78,7 @@ func planGCMakingRoom(ctx context.Context, j *job) (*sweepPlan, error) {
 	// A store may take a while to count what has been deleted.
 	for begun := time.Now(); ; clock.Sleep(ctx, time.Second) {
 		plan, err = planGCIfWritable(ctx, j)
-		if !errors.Is(err, bucket.ErrNoWrites) || ctx.Err() != nil || time.Since(begun) > bucket.GiveUpAfter {
+		if !errors.Is(replica.CauseOf(err), bucket.ErrNoWrites) || ctx.Err() != nil || time.Since(begun) > bucket.GiveUpAfter {
 			return plan, err
 		}
 	}

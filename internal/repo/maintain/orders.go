@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -139,7 +140,7 @@ func (s *Service) obey(ctx context.Context, from cluster.Member, o order, patien
 	}
 	select {
 	case <-fold.done:
-		if !errors.Is(fold.err, errOvertaken) && !errors.Is(fold.err, context.Canceled) {
+		if !errors.Is(fold.err, errOvertaken) && !errors.Is(replica.CauseOf(fold.err), context.Canceled) {
 			return fold.err
 		}
 	case <-time.After(patience):

@@ -254,7 +254,7 @@ func (f *family) each(ctx context.Context, some []*relative, do chore) error {
 }
 
 func endsPurge(err error) bool {
-	return errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, replica.ErrUnconfirmed)
+	return errors.Is(replica.CauseOf(err), bucket.ErrUnavailable)
 }
 
 // descend does a chore for each name of the purged repository, and then for every name under those. It lists a repository's forks after its chore.

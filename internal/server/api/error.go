@@ -118,6 +118,12 @@ func otherHash(reason error) *Error {
 
 // explain returns what a client may be told of an error, and logs the server's own failures.
 func (x *exchange) explain(err error) *Error {
+	if errors.Is(err, replica.ErrUnknown) {
+		x.logFailure(err)
+		return problem(http.StatusGatewayTimeout, "storage did not confirm the change in time, so it may or may not "+
+			"have been made, and may yet be: repeat the request unchanged, with its idempotency key if it has one, until it "+
+			"is answered. A read that does not show the change proves nothing")
+	}
 	if e, ok := errors.AsType[*Error](err); ok {
 		return e
 	}
@@ -126,9 +132,11 @@ func (x *exchange) explain(err error) *Error {
 		if denial.Limit != nil {
 			e.Code = CodeOverLimit
 		}
-		if d, ok := errors.AsType[*access.Denial](err); ok && d.Cause == access.Taken {
+		d, ok := errors.AsType[*access.Denial](err)
+		if ok && d.Cause == access.Taken {
 			e.Code = "exists"
 		}
+		e.Suspended = ok && d.Suspended
 		return e
 	}
 	switch {
@@ -154,21 +162,20 @@ func (x *exchange) explain(err error) *Error {
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeQueued, Message: err.Error()}
 	case errors.Is(err, jobs.ErrDamaged):
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(err.Error())}
-	case errors.Is(err, cost.ErrBusy) && !errors.Is(err, replica.ErrUnknown):
+	case errors.Is(err, cost.ErrBusy):
 		return problem(http.StatusServiceUnavailable, "%v", cost.ErrBusy)
 	}
-	if x.ctx.Err() == nil {
-		x.Log.WarnContext(x.ctx, "request failed", "route", x.r.Pattern, "path", x.r.URL.Path, "error", err)
-	}
-	if errors.Is(err, replica.ErrUnknown) {
-		return problem(http.StatusGatewayTimeout, "storage did not confirm the change in time, so it may or may not "+
-			"have been made, and may yet be: repeat the request unchanged, with its idempotency key if it has one, until it "+
-			"is answered. A read that does not show the change proves nothing")
-	}
+	x.logFailure(err)
 	if loss.Is(err) || errors.Is(err, wal.ErrLostIndex) || errors.Is(err, wal.ErrHeld) || errors.As(err, new(*catalog.Unreadable)) {
 		return &Error{Status: http.StatusInternalServerError, Code: CodeDamaged, Message: x.hideAncestors(replica.Explain(err))}
 	}
 	return problem(http.StatusServiceUnavailable, "%s", replica.Explain(err))
+}
+
+func (x *exchange) logFailure(err error) {
+	if x.ctx.Err() == nil {
+		x.Log.WarnContext(x.ctx, "request failed", "route", x.r.Pattern, "path", x.r.URL.Path, "error", err)
+	}
 }
 
 var keyInText = regexp.MustCompile(wal.DataPrefix + `[\w.-]+/[\w.-]+/[\w./-]*\w`)

@@ -72,7 +72,7 @@ func logRefusal(x *exchange, identity wal.Request, refused Error) (*wal.Receipt,
 		return nil, err
 	} else if err != nil {
 		// The key's answer may be another attempt's acceptance.
-		return nil, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+		return nil, replica.Unknown(err)
 	}
 	if receipt.Verdict.Code == wal.NoRoomForKey {
 		return nil, refusal(receipt.Verdict)

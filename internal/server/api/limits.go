@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 
 	"kedge.dev/kedge/internal/base/hangup"
@@ -68,7 +67,7 @@ func setLimits(ctx context.Context, x *exchange, request LimitChange) error {
 		return problem(http.StatusConflict, "%v", err)
 	} else if err != nil {
 		propose.ReportUndecided(ctx, x.Gate.Limits.Settle)
-		return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+		return replica.Unknown(err)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -420,7 +419,7 @@ func changeSettings(x *exchange) error {
 		if e, refused := errors.AsType[*Error](err); refused {
 			return problem(http.StatusGatewayTimeout, "the settings were changed, but meanwhile %s", e.Message)
 		} else if err != nil {
-			return fmt.Errorf("%w: %w", replica.ErrUnknown, err)
+			return replica.Unknown(err)
 		}
 	}
 	settings.Revision = verdict.Position

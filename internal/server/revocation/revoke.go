@@ -86,7 +86,7 @@ func (l *List) record(ctx context.Context, actor string, k key, draft draft) (Re
 	err = l.config.Bucket.Put(ctx, e.copyKey(cmp.Or(earlier, position)), bytes.NewReader(nil), 0)
 	unheard := l.notify()
 	if err != nil {
-		return Result{}, fmt.Errorf("%w: store the copy of a revocation: %w", replica.ErrUnknown, err)
+		return Result{}, replica.Unknown(fmt.Errorf("store the copy of a revocation: %w", err))
 	}
 	return Result{position, unheard}, nil
 }

@@ -111,7 +111,7 @@ func (l *List) CheckOwner(ctx context.Context, owner string) error {
 
 // SuspensionOf returns the answer to those whom it shuts out.
 func SuspensionOf(owner string) *access.Denial {
-	return &access.Denial{Cause: access.Forbidden, Reason: "the owner " + owner + " is suspended"}
+	return &access.Denial{Cause: access.Forbidden, Reason: "the owner " + owner + " is suspended", Suspended: true}
 }
 
 // RevokeSubject revokes the tokens of a subject that were issued by a time, or do not say when, and tells every server.

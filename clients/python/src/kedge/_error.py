@@ -36,6 +36,11 @@ def is_unanswered(error: Exception) -> bool:
     return not isinstance(error, KedgeError) or error.code == "unknown_outcome"
 
 
+def is_shut_out(error: Exception) -> bool:
+    """Whether an error refuses all that the token asks there, by its end or by a suspension."""
+    return isinstance(error, KedgeError) and (error.code == "unauthenticated" or bool(error.details.get("suspended")))
+
+
 def is_answer(error: Exception, is_doubted: bool) -> bool:
     """Whether an error ends a call. If an earlier attempt had no answer, only the answer to its key does."""
     if not isinstance(error, KedgeError) or error.status == 429:

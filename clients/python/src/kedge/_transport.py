@@ -10,7 +10,7 @@ from urllib.parse import quote, urlencode
 
 import httpx
 
-from ._error import KedgeError, is_answer, is_unanswered, not_sent, unknown_outcome
+from ._error import KedgeError, is_answer, is_shut_out, is_unanswered, not_sent, unknown_outcome
 
 MAX_ATTEMPTS = 8
 # A change that others keep overtaking is sent anew up to this many times. Each time, one of those has succeeded.
@@ -201,7 +201,7 @@ class Transport:
             position = refusal.details.get("position", 0)
             is_unused = refusal.status == 404 and position == 0
             # A token that one server refuses may still be good on another, so nothing more is sent with it.
-            if refusal.code == "unauthenticated" or not is_answer(refusal, False) or (must_be_used and is_unused):
+            if is_shut_out(refusal) or not is_answer(refusal, False) or (must_be_used and is_unused):
                 raise
             return position
 
@@ -216,10 +216,11 @@ class Transport:
                     is_dated = True
                 return self._once(request)
             except (KedgeError, httpx.HTTPError) as error:
-                is_doubted = is_doubted or (is_dated and is_unanswered(error))
+                # Access that was good a moment ago may also have been good for a copy that a proxy has sent.
+                has_ended = is_shut_out(error)
+                is_doubted = is_doubted or (is_dated and (is_unanswered(error) or has_ended))
                 if is_answer(error, is_doubted) and (request.guard == "key" or not is_doubted):
                     raise
-                has_ended = isinstance(error, KedgeError) and error.code == "unauthenticated"
                 if has_ended or is_answer(error, is_doubted) or attempt == MAX_ATTEMPTS:
                     raise unknown_outcome(error) if is_dated else error
             pause(attempt)
