@@ -20,13 +20,13 @@ failed check kept from landing. And Download gave the 130 bytes of an LFS pointe
 | **The default branch's, but in a fork none; and a file is hidden only if the first side's rules agree** | Chosen. |
 
 A renamed file is hidden only if both its names are. The search for renames heeds no attributes, so a branch's rules cannot make a diff
-fail either, by being too large. A search of one commit's files still heeds that commit's rules, since it shows no change. As in Git, a
+fail either, by being too large. A search [follows the same rule](../bugs/fixed/branch-hides-from-a-search.md). As in Git, a
 file with a zero byte near its start is binary, and is listed as such.
 
 ## Whether it may land
 
 A comparison asks the code that a landing asks: the log for the required checks, and the stack for
-[what has landed](record-what-landed.md). It judges the change and not the reader, who often cannot write. For a fork's change it also makes the
+[what has landed](record-what-landed.md). It judges the change first, since its reader often cannot write, and then the reader. For a fork's change it also makes the
 landing in memory, since the target may lack its LFS objects. At first it did not, and said "may land" of a change that got 422.
 
 ## What it deleted

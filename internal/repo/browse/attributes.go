@@ -29,20 +29,25 @@ type textRules struct{ rules }
 
 func textRulesOf(r *Repository, tree git.ID) textRules { return textRules{rulesOf(r, tree, "diff")} }
 
-// diffRules say which files a diff takes for text. Whoever made the changes must not choose that, so they are the
+// diffRules say which files a diff or a search takes for text. Whoever made the changes must not choose that, so they are the
 // default branch's, and hide a file only if the rules from before the changes did too.
 type diffRules struct{ trusted, before textRules }
 
-// diffRulesOf trusts nothing in a fork, whose default branch may itself be under review.
 func diffRulesOf(r *Repository, from git.ID) (diffRules, error) {
-	var trusted Commit
-	if _, isFork := r.Now.Parent(); !isFork {
-		var err error
-		if trusted, err = r.Resolve(""); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, history.ErrPurged) {
-			return diffRules{}, err
-		}
+	trusted, err := trustedTree(r)
+	return diffRules{textRulesOf(r, trusted), textRulesOf(r, from)}, err
+}
+
+// trustedTree returns that of the default branch. It is zero in a fork, whose default branch may itself be under review.
+func trustedTree(r *Repository) (git.ID, error) {
+	if _, isFork := r.Now.Parent(); isFork {
+		return git.ID{}, nil
 	}
-	return diffRules{textRulesOf(r, trusted.Tree), textRulesOf(r, from)}, nil
+	trusted, err := r.Resolve("")
+	if errors.Is(err, ErrNotFound) || errors.Is(err, history.ErrPurged) {
+		return git.ID{}, nil
+	}
+	return trusted.Tree, err
 }
 
 func (r diffRules) natureOf(path string, mode git.Mode) (nature, error) {

@@ -35,10 +35,10 @@ const (
 // A Match is one line that a pattern matches.
 type Match struct {
 	Path string `json:"path"`
-	// Line counts from 1. It is zero for a file that was not searched.
+	// Line counts from 1. It is zero for a file whose lines are not shown.
 	Line int    `json:"line"`
 	Text string `json:"text"`
-	// Omitted is "large" for such a file.
+	// Omitted is "large" for such a file. It is "binary" for one that matches, has a zero byte, and is not the default branch's.
 	Omitted string `json:"omitted,omitempty"`
 }
 
@@ -72,7 +72,12 @@ func (r *Repository) Grep(q GrepQuery) (page []Match, next Place, err error) {
 	if err := cost.Of(r.ctx).Reserve(purpose, searchCacheBytes+q.Pattern.memoryBytes*maxSearchers); err != nil {
 		return nil, next, err
 	}
-	s := &search{Repository: r, GrepQuery: q, rules: textRulesOf(r, q.Tree), blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
+	trusted, err := trustedTree(r)
+	if err != nil {
+		return nil, next, err
+	}
+	s := &search{Repository: r, GrepQuery: q, trusted: trusted, blobs: r.Objects().Through(pack.NewCache(searchCacheBytes))}
+	s.rules = diffRules{trusted: textRulesOf(r, trusted), before: textRulesOf(r, q.Tree)}
 	path := cleanPath(q.Path)
 	w := &walker{Repository: r, after: q.After.Path, resumes: q.After.Line > 0, files: q.Files, visit: s.add}
 	if path == "" {
@@ -93,8 +98,10 @@ func (r *Repository) Grep(q GrepQuery) (page []Match, next Place, err error) {
 type search struct {
 	*Repository
 	GrepQuery
-	rules textRules
-	blobs *pack.Set
+	// Whoever made the tree cannot hide a file that the trusted one would show, by rules or by a zero byte.
+	trusted git.ID
+	rules   diffRules
+	blobs   *pack.Set
 
 	batch   []searched
 	files   int
@@ -156,6 +163,11 @@ func (s *search) flush() error {
 		return err
 	}
 	for _, f := range s.batch {
+		if isKnown, err := s.isTrustedBinary(f); err != nil {
+			return err
+		} else if isKnown {
+			f.matches = nil
+		}
 		for _, m := range f.matches {
 			if s.pageIsFull(len(s.page), s.Limit) {
 				return errPageFull
@@ -174,6 +186,18 @@ func (s *search) flush() error {
 	s.files += len(s.batch)
 	s.batch = s.batch[:0]
 	return nil
+}
+
+// isTrustedBinary reports whether a file that is binary, and matches, is the same in the trusted tree.
+func (s *search) isTrustedBinary(f searched) (bool, error) {
+	if len(f.matches) == 0 || f.matches[0].Omitted != "binary" || s.trusted.IsZero() {
+		return false, nil
+	}
+	e, err := s.Entry(s.trusted, f.path)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return e.ID == f.id, err
 }
 
 // file searches one file, until its end or until its own matches would fill a page.
@@ -202,7 +226,8 @@ func (s *search) file(f *searched, purpose string) error {
 	}
 	content, err := s.blobs.Body(o)
 	s.readBytes.Add(o.Size)
-	if err != nil || f.nature.isBinary(content) {
+	isBinary := f.nature.isBinary(content)
+	if err != nil || (isBinary && s.Tree == s.trusted) {
 		f.done = true
 		return cmp.Or(err, cost.Check(s.ctx))
 	}
@@ -210,6 +235,11 @@ func (s *search) file(f *searched, purpose string) error {
 	for line, err := range s.Pattern.lines(s.ctx, content) {
 		if err != nil || len(f.matches) > s.Limit {
 			return err
+		}
+		if isBinary {
+			f.matches = []Match{{Path: f.path, Omitted: "binary"}}
+			s.found.Add(1)
+			break
 		}
 		number += bytes.Count(content[counted:line.start], []byte("\n"))
 		counted = line.start

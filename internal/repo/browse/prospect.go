@@ -11,12 +11,14 @@ import (
 	"kedge.dev/kedge/internal/repo/land"
 )
 
-// A Prospect says whether a comparison's source may land now, for someone who may land on its target.
+// A Prospect says whether a comparison's source may land now, if its caller asks.
 type Prospect struct {
 	RequiredChecks []RequiredCheck `json:"required_checks"`
 	MayLand        bool            `json:"may_land"`
 	// Hindrance says why not.
 	Hindrance string `json:"landing_obstacle,omitempty"`
+	// IsForOthers says that only the caller's rights are in the way.
+	IsForOthers bool `json:"-"`
 	// LandedAs is the commit by which the target already has the source, if it has.
 	LandedAs git.ID `json:"landed_as,omitzero"`
 }
@@ -58,9 +60,22 @@ func ProspectOf(r *Repository, caller *access.Caller, target string, c Compariso
 	case checks != wal.Accepted:
 		p.Hindrance = checks.String() + ": " + name
 	default:
-		p.MayLand = true
+		p.Hindrance = whyBarred(r, caller, branch, c.Source.ID)
+		p.MayLand, p.IsForOthers = p.Hindrance == "", p.Hindrance != ""
 	}
 	return p, nil
+}
+
+// whyBarred is empty if a caller may land on a branch. It is asked last, so that a reviewer who may not still learns what a change lacks.
+func whyBarred(r *Repository, caller *access.Caller, branch string, source git.ID) string {
+	const prefix = "the change is ready, but this caller may not land it: "
+	if err := caller.MayLand(branch); err != nil {
+		return prefix + err.Error()
+	}
+	if code := r.Now.Settings.Permit(wal.Update{Name: branch, New: source}, caller.Actor()); code != wal.Accepted {
+		return prefix + code.String()
+	}
+	return ""
 }
 
 // RequiredChecks returns those that a commit needs to land on a branch.

@@ -93,6 +93,7 @@ func TestGeneratedSearchesAreGits(t *testing.T) {
 	r.Env = append(r.Env, "LC_ALL=C.UTF-8")
 	for _, name := range names {
 		r.Git("checkout", "-qf", name)
+		a.ok("PATCH "+web+"/settings", fmt.Sprintf(`{"default_branch": %q}`, name)) // No other branch's rules hide a file.
 		for _, pattern := range []string{"LINE 7", `^[[:space:]]+line .*3$`, `\$id|É|本.`, "^[ }]$"} {
 			found := get[Matches](a, "%s/grep?ignore_case&limit=1000&ref=%s&pattern=%s", web, name, url.QueryEscape(pattern))
 			want, _ := r.Try(nil, "grep", "-EIinz", pattern, name)

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/auth"
 )
 
 // patchesOf returns, for each file of a diff, its path and its added lines, or why it has none.
@@ -117,7 +119,59 @@ func TestCompareKnowsThatAForksLFSObjectsAreNotCopied(t *testing.T) {
 		t.Errorf("want the missing object for an obstacle, got %+v", got.Prospect)
 	}
 	upload("acme/web")
-	if got := get[Comparison](reader, "%s/compare?source_repo=acme/fork", web); !got.MayLand {
+	if got := get[Comparison](a, "%s/compare?source_repo=acme/fork", web); !got.MayLand {
 		t.Errorf("with the object, the prospect is %+v", got.Prospect)
+	}
+}
+
+func TestNoBranchHidesItsFilesFromASearch(t *testing.T) {
+	c, admins := start(t, 1)
+	r, a, remote := c.Init(t), admins[0], c.Servers[0].Remote("acme/web")
+	r.Commit(map[string]string{".gitattributes": "*.lock -diff\n", "d/a.go": "1\n", "x.lock": "secret\n", "old.bin": "\x00secret\n"})
+	r.Git("push", remote, "main")
+	a.ok("POST "+web+"/forks", `{"name": "acme/fork"}`)
+	found := func(repo, ref string) string {
+		return strings.Join(each(get[Matches](a, "%s/grep?pattern=secret&ref=%s", repo, ref).Matches, func(m Match) string { return fmt.Sprint(m.Path, ":", m.Line, m.Omitted) }), " ")
+	}
+	equal(t, "what the default branch shows", found(web, "main"), "")
+	for i, test := range []struct{ rules, content, want string }{
+		{"*.go -diff\n", "secret\n", "d/a.go:1"},
+		{"* binary\n", "secret\n", "d/a.go:1"},
+		{"a.go -diff\n" + strings.Repeat("*a*a*a*a*b -diff\n", 100_000), "secret\n", "d/a.go:1"},
+		{"", "// \x00\nsecret\n", "d/a.go:0binary"},
+	} {
+		branch := fmt.Sprint("topic", i)
+		r.Git("checkout", "-b", branch, "main")
+		r.Commit(map[string]string{"d/.gitattributes": test.rules, "d/a.go": test.content, "d/other.bin": "\x00"})
+		r.Git("push", remote, branch)
+		r.Git("push", "--force", c.Servers[0].Remote("acme/fork"), branch+":main")
+		equal(t, "what "+branch+" shows", found(web, branch), test.want)
+		equal(t, "what a fork of "+branch+" shows", found("repos/acme/fork", "main"), test.want+" old.bin:0binary x.lock:1")
+	}
+}
+
+// A dry run is the oracle.
+func TestCompareSaysWhetherItsCallerMayLand(t *testing.T) {
+	c, admins := start(t, 1)
+	a := admins[0]
+	a.create()
+	a.commit("topic", "a", "1")
+	a.ok("PATCH "+web+"/settings", `{"public_read": true, "protections": [{"pattern": "main", "landings_only": true, "writers": ["ann"]}]}`)
+	token := func(subject string, access auth.Access, prefixes ...string) string {
+		return c.Mint(auth.Grant{Subject: subject, Repos: []string{"acme/web"}, Access: access, RefPrefixes: prefixes})
+	}
+	for who, test := range map[string]struct {
+		token string
+		may   bool
+	}{
+		"a writer": {token("ann", auth.Write), true}, "a lander": {token("ann", auth.Write, "refs/for/main"), true},
+		"a stranger": {"", false}, "a reader": {token("ann", auth.Read), false},
+		"a writer of other refs": {token("ann", auth.Write, "refs/heads/topic"), false}, "another subject": {token("bob", auth.Admin), false},
+	} {
+		got := get[Comparison](a.with(test.token), "%s/compare?source=topic", web)
+		status, _ := a.with(test.token).try(merges, `{"source": "topic", "target": "main", "dry_run": true}`)
+		if got.MayLand != test.may || (got.Hindrance == "") != test.may || (status == http.StatusOK) != test.may {
+			t.Errorf("%s has the prospect %+v, and a dry run gets %d; want both to say %v", who, got.Prospect, status, test.may)
+		}
 	}
 }
