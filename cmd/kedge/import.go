@@ -22,7 +22,8 @@ type importCommand struct {
 	Force bool `xor:"how" help:"Replace refs that exist with other values."`
 	// Replace puts a backup back as one change. The gain was not measured. It is off because it undoes every push
 	// since the backup, and may pause pushes. Turn it on only to restore. See journal/bugs/fixed/late-restore.md.
-	Replace bool `xor:"how" help:"Restore a backup onto a repository that exists: give it exactly the source's refs, all at once, and delete the others. Needs an administrator's token."`
+	Replace bool         `xor:"how" help:"Restore a backup onto a repository that exists: give it exactly the source's refs, all at once, and delete the others. Needs an administrator's token."`
+	Again   wal.Position `env:"-" placeholder:"POSITION" help:"With --replace: restore the same backup as the restore at this position did, and undo the changes since."`
 	sendingFlags
 	remoteFlags
 }
@@ -48,12 +49,19 @@ With --replace the servers stay up, protections apply, and it lists the refs tha
 
     kedge import --replace acme/web backup.git
 
+A repeat of the last restore undoes no later push: it changes no ref, and says which --again would.
+
 --replace can change 3 million refs on servers with --memory 2GiB, and fewer with less. A server with too little answers 503 for the repository until a larger one has written a checkpoint. A server that is stopping waits for the restore to end. It sends one pack of up to --max-push-bytes. For more, first import with --force.
 
 Importing an export bans what had been purged from it, which needs an administrator's token. If the source's LFS objects are in an alternate, set its lfs.storage to that folder.`
 }
 
-func (c *importCommand) Validate() error { return c.check() }
+func (c *importCommand) Validate() error {
+	if c.Again != 0 && !c.Replace {
+		return errors.New("--again goes with --replace")
+	}
+	return c.check()
+}
 
 func (c *sendingFlags) check() error {
 	if c.SliceBytes <= 0 {
@@ -71,7 +79,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(r *admin.Remote) error {
 		done, err := r.Import(ctx, admin.ImportOptions{
 			Repo: wal.Repo(c.Repo), From: c.From, WorkDir: c.WorkDir, SliceBytes: int64(c.SliceBytes), Force: c.Force, Admit: c.Admit,
-			Replace: c.Replace, Progress: progress, GitOutput: os.Stderr,
+			Replace: c.Replace, Again: c.Again, Progress: progress, GitOutput: os.Stderr,
 		})
 		if err != nil {
 			return err

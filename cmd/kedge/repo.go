@@ -284,7 +284,7 @@ type restoreCommand struct {
 }
 
 func (*restoreCommand) Help() string {
-	return `It makes a new push, which protections apply to. Without --at, a second run changes nothing, unless the ref has been force-pushed or deleted again. To undo a restore, give --at. Examples:
+	return `It makes a new push, which protections apply to. Without --at, a second run changes nothing, unless the ref has been force-pushed or deleted again. With --at, a second run undoes no later push. To undo a restore, give --at. Examples:
 
     kedge repo restore acme/web main
     kedge repo restore acme/web refs/tags/v1 --at 1041`

@@ -51,6 +51,8 @@ type ImportOptions struct {
 	Force bool
 	// Replace gives a repository that exists exactly the source's refs, as one change.
 	Replace bool
+	// Again is the position of the last restore, if its source is meant to be restored a second time.
+	Again wal.Position
 	// Admit lists the object ids and the checks to waive.
 	Admit    []string
 	Progress func(string)
@@ -133,10 +135,7 @@ func (r *Remote) Import(ctx context.Context, o ImportOptions) (Imported, error) 
 	}
 	if o.Replace {
 		err = m.replace(ctx)
-	} else {
-		err = retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt)
-	}
-	if err == nil {
+	} else if err = retry(ctx, o.Progress, func() int { return m.done.Pushes + m.done.LFSObjects }, m.attempt); err == nil {
 		err = retry(ctx, o.Progress, func() int { return 0 }, m.carryBans)
 	}
 	if err == nil && from.locked != nil {

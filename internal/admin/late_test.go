@@ -153,7 +153,7 @@ func TestRepositoryThatNeverRestsCanBeRestored(t *testing.T) {
 		case <-time.After(500 * time.Millisecond):
 		}
 		return send()
-	}).run("import", "--replace", "acme/web", s.backup)
+	}).run(replacing(t, s.c, s.backup)...)
 }
 
 // A proxy hides the client's close, and delivers the restore late, or its consent.
@@ -235,7 +235,7 @@ func TestReplaceNeverDeniesARestoreThatWasMade(t *testing.T) {
 		s.through(func(send func() (int, string)) (int, string) {
 			send()
 			return status, fmt.Sprintf(`{"error": {"status": %d, "code": %q, "message": "refused"}}`, status, code)
-		}, pass).fails("may or may not have been made", "import", "--replace", "acme/web", s.backup)
+		}, pass).fails("may or may not have been made", replacing(t, s.c, s.backup)...)
 		checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.backup))
 	}
 }

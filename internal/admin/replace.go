@@ -38,7 +38,7 @@ const (
 const maxHistoryPages = 1000
 
 // ErrDoNotRepeat marks the failure of a restore that has been made, or may have been.
-var ErrDoNotRepeat = errors.New("a second would undo the pushes since")
+var ErrDoNotRepeat = errors.New("below format level 10, a second would undo the pushes since")
 
 // A Replacement is what an import with Replace changed.
 type Replacement struct {
@@ -48,9 +48,27 @@ type Replacement struct {
 	Omitted int `json:"omitted_updates,omitempty"`
 }
 
-// replace restores the source onto the repository, as one entry. It is never repeated,
-// since a second restore would undo the pushes that came after the first.
+// replace restores the source onto the repository, and bans what it had banned. The server refuses a repeat that would
+// undo the pushes since the first. That one may have been cut off before its bans, so they are carried all the same.
 func (m *importer) replace(ctx context.Context) error {
+	err := m.replaceRefs(ctx)
+	refusal, _ := errors.AsType[*api.Error](err)
+	isRepeat := refusal != nil && refusal.Code == api.CodeNeedsPosition
+	if err != nil && !isRepeat {
+		return err
+	}
+	errBans := retry(ctx, m.Progress, func() int { return 0 }, m.carryBans)
+	switch {
+	case isRepeat:
+		return errors.Join(fmt.Errorf("no ref was changed: %s; if that is meant, add --again=%d", refusal.Message, refusal.Position), errBans)
+	case errBans != nil:
+		return fmt.Errorf("the restore was made at position %d, and %w; %w", m.done.Replaced.Position, ErrDoNotRepeat, errBans)
+	}
+	return nil
+}
+
+// replaceRefs does that as one entry, which it never sends twice.
+func (m *importer) replaceRefs(ctx context.Context) error {
 	before, err := m.remote.Describe(ctx, string(m.Repo))
 	if isNotFound(err) {
 		return errors.New("there is no repository to replace; import without --replace, or see kedge repo undelete")
@@ -211,6 +229,9 @@ func (m *importer) sendBundle(ctx context.Context, since wal.Position, ticket st
 	m.done.DefaultBranch = m.source.defaultBranch
 	query := url.Values{"default_branch": {m.done.DefaultBranch}, "admit": {strings.Join(m.Admit, ",")}, "since": {fmt.Sprint(since)}}
 	query.Set("ticket", ticket)
+	if m.Again != 0 {
+		query.Set("again", fmt.Sprint(m.Again))
+	}
 	path := api.Prefix + "repos/" + string(m.Repo) + "/bundle?" + query.Encode()
 	answer, err := m.remote.send(ctx, http.MethodPut, path, http.Header{"Content-Type": {"application/x-git-bundle"}}, bundle)
 	if err != nil {

@@ -186,7 +186,7 @@ func TestReplaceThroughAProxyThatMisbehaves(t *testing.T) {
 		}))
 		defer proxy.Close()
 		proxied := way{t, c, []string{"--server", proxy.URL, "--token", c.Token, "--work-dir", t.TempDir()}}
-		proxied.fails("may or may not have been made", "import", "--replace", "acme/web", backup)
+		proxied.fails("may or may not have been made", replacing(t, c, backup)...)
 
 		work.Commit(map[string]string{"a": repeats})
 		work.Git("push", remote, "main")

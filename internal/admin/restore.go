@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -49,6 +50,11 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	if err != nil || done.New == done.Old {
 		return done, err
 	}
+	if at != 0 {
+		if err := r.checkIsNoRepeat(ctx, repo, done); err != nil {
+			return done, err
+		}
+	}
 	options, err := r.aliasOptions(ctx, repo, done)
 	if err != nil {
 		return done, err
@@ -71,6 +77,21 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 		return done, fmt.Errorf("%w; but if a proxy sent the push twice, the other copy may have made the change; %s", err, advice)
 	}
 	return done, fmt.Errorf("the restore may or may not have been made; %s, and run it again (%w)", advice, err)
+}
+
+// checkIsNoRepeat fails if a ref has been restored from the same position before, since that run's answer may have been lost.
+func (r *Remote) checkIsNoRepeat(ctx context.Context, repo wal.Repo, wanted Restored) error {
+	mark := fmt.Sprint(restoreOption, wanted.From)
+	for event, err := range r.newestFirst(ctx, repo, wanted.Ref, pageEvents) {
+		if err != nil || event.Position <= wanted.From {
+			return err
+		}
+		if slices.Contains(event.Options, mark) && slices.ContainsFunc(event.Updates, func(u browse.Update) bool { return u.New == wanted.New }) {
+			return fmt.Errorf("nothing was changed: %s was restored from position %d at position %d, and a second restore would undo the changes since; "+
+				"if that is meant, give --at %[3]d", wanted.Ref, wanted.From, event.Position)
+		}
+	}
+	return nil
 }
 
 // valueAt returns the zero ID if the repository has no such ref.

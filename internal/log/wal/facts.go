@@ -105,6 +105,9 @@ type Restores struct {
 	// Last is its position, whether or not it was accepted.
 	Last    Position       `cbor:"44,keyasint,omitempty"`
 	Waiting WaitingRestore `cbor:"45,keyasint,omitzero"`
+	// Made and Backup, from format 10 on, are the position and the backup of the last that was accepted.
+	Made   Position `cbor:"1310,keyasint,omitempty"`
+	Backup string   `cbor:"1311,keyasint,omitempty"`
 }
 
 // Descent is what a repository has from being a fork.

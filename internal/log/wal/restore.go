@@ -57,6 +57,8 @@ type Restore struct {
 	Submodules *Submodules `cbor:"961,keyasint,omitempty"`
 	// Hash, from format 9 on, is that of the backup.
 	Hash git.Hash `cbor:"710,keyasint,omitempty"`
+	// Backup, from format 10 on, is a digest of the refs. A receiver knows a repeat by it.
+	Backup string `cbor:"1311,keyasint,omitempty"`
 
 	// RefCount is how many refs the table has. It is for the proposer's limits, and is not stored.
 	RefCount int64 `cbor:"-"`
@@ -101,6 +103,9 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		} else if code != Accepted {
 			return verdict(code)
 		}
+	}
+	if e.Format >= Format10 {
+		s.Restores.Made, s.Restores.Backup = s.Position, r.Backup
 	}
 	s.fixHash(r.Hash)
 	s.Packs = append(s.Packs, r.Packs...)

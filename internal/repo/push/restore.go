@@ -53,6 +53,8 @@ type RestoreRequest struct {
 	Exclusive bool
 	// Ticket, unless empty, has the restore wait for its client's [wal.Consent], and undo nothing after that.
 	Ticket string
+	// Again is the position of the last restore, if its backup is meant to be restored a second time. See [RestoredBefore].
+	Again wal.Position
 	// Bundle is a Git bundle whose refs are sorted by name. Its pack may leave out
 	// what the repository has.
 	Bundle io.Reader
@@ -106,6 +108,8 @@ type restorer struct {
 	wanted   *refs.Map
 	refCount int64
 	hash     git.Hash
+	// backup is the digest of those refs.
+	backup string
 	// submodules is as in the entry.
 	submodules *wal.Submodules
 	// Ancestors is nil until there is a plan, and pack while the backup brings no new object.
@@ -158,6 +162,12 @@ func (r *restorer) receive(ctx context.Context) error {
 	}
 	_, listed, err := r.writeTable(cost.Each(ctx, bundleRefs(bundle, r.hash)))
 	if err != nil {
+		return err
+	}
+	if r.backup, err = digestOf(ctx, listed); err != nil {
+		return err
+	}
+	if err := r.checkIsNoRepeat(s.State, listed); err != nil {
 		return err
 	}
 	tips, err := sortedValues(ctx, listed)
@@ -255,7 +265,7 @@ func peeled(ctx context.Context, objects *pack.Set, m *refs.Map) iter.Seq2[git.R
 
 // catchUp does whatever s leaves to be done before the entry can be proposed.
 func (r *restorer) catchUp(ctx context.Context, s *replica.Snapshot) (err error) {
-	if err := cmp.Or(r.checkWanted(s.State), CheckHash(s.State, r.target.Format(), r.hash)); err != nil {
+	if err := cmp.Or(r.checkWanted(s.State), CheckHash(s.State, r.target.Format(), r.hash), r.checkIsNoRepeat(s.State, r.wanted)); err != nil {
 		return err
 	}
 	if effectiveLimits(r.Limits, s.Settings) != r.limits {
@@ -308,6 +318,9 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (wal.Verdic
 	restore := &wal.Restore{
 		Refs: r.refs.link, RefCount: r.refCount, Ancestors: r.ancestors.link, DefaultBranch: r.DefaultBranch, Options: r.Options,
 		Submodules: r.submodules, Hash: r.hash,
+	}
+	if r.target.Format() >= wal.Format10 {
+		restore.Backup = r.backup
 	}
 	e := wal.Entry{Restore: restore}
 	if r.pack != nil {

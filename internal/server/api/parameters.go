@@ -63,6 +63,7 @@ var valueChecks = map[string]*valueCheck{
 	"partial":         &boolean,
 	"by_owner":        &boolean,
 	"limit":           &positive,
+	"again":           &positive,
 	"at":              &positive,
 	"since":           &positionOrAny,
 	"lines":           &lineRange,

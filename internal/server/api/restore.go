@@ -72,7 +72,10 @@ func restoreBundle(x *exchange) error {
 	if names := x.query.Get("admit"); names != "" {
 		request.Options = []string{push.AdmitOption + names}
 	}
-	since, err := x.position("since")
+	since, errSince := x.position("since")
+	again, errAgain := x.position("again")
+	request.Again = again
+	err := cmp.Or(errSince, errAgain)
 	if err == nil && x.query.Has("ticket") {
 		request.Ticket, err = ticketOf(x)
 	}
@@ -102,6 +105,10 @@ func restoreBundle(x *exchange) error {
 	}
 	request.Bundle = cost.Reader(x.ctx, x.r.Body, 1, maxBundleMemoryBytes)
 	position, err := x.caller.Restore(x.ctx, request)
+	if before, ok := errors.AsType[push.RestoredBefore](err); ok {
+		_, _ = io.Copy(io.Discard, request.Bundle) // Its client would otherwise be cut off before it has seen why.
+		return &Error{Status: http.StatusPreconditionRequired, Code: CodeNeedsPosition, Position: uint64(before.Position), Message: before.Error()}
+	}
 	if refused, ok := errors.AsType[*push.Refusal](err); ok {
 		e := problem(http.StatusUnprocessableEntity, "")
 		if refused.Verdict.Code != wal.Accepted {

@@ -79,7 +79,7 @@ var routes = []route{
 	{"POST", repoPath + "/commits", write, createCommit, "since " + keyHeader},
 	{"POST", repoPath + "/merges", write, createMerge, "since " + keyHeader},
 	{"POST", repoPath + "/reverts", write, createRevert, "since " + keyHeader},
-	{"PUT", repoPath + "/bundle", admin, restoreBundle, "default_branch admit since ticket"},
+	{"PUT", repoPath + "/bundle", admin, restoreBundle, "default_branch admit since ticket again"},
 	{"POST", repoPath + "/bundle/consent", admin, consentToRestore, "ticket since"},
 	{"GET", repoPath + "/forks", read, listForks, "after limit partial"},
 	{"POST", repoPath + "/forks", read, createFork, "since free_since keep_namesakes"},
