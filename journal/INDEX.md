@@ -282,6 +282,7 @@
 1. [An import left out a source's `refs/kedge/import` without a word](bugs/fixed/import-drops-its-own-ref.md)
 1. [An import said that it had succeeded, and lacked data](bugs/fixed/import-leaves-data-out.md)
 1. [A warm or restarted server built on what the bucket no longer had](bugs/fixed/index-ahead-of-files.md)
+1. [An interrupted restore advised a repeat, and did not say that it had been made](bugs/fixed/interrupted-restore-says-run-it-again.md)
 1. [Two restores in a row could leave the log without a record that the index had kept](bugs/fixed/kept-record-and-two-restores.md)
 1. [A commit with a key and a position overwrote a newer file](bugs/fixed/keyed-commit-ignores-since.md)
 1. [An older server took a push's label for the end of its view](bugs/fixed/label-taken-for-a-view.md)
@@ -339,6 +340,7 @@
 1. [`repair` succeeded though a fork had lost its pin](bugs/fixed/repair-passes-a-lost-pin.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
+1. [A repeated restore deleted the pushes since the first](bugs/fixed/repeated-restore-deletes-later-pushes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
 1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/fixed/reposted-push.md)
 1. [A rescue left out the LFS objects that a fork or a renamed repository had inherited](bugs/fixed/rescue-drops-inherited-lfs.md)
@@ -394,6 +396,7 @@
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
 1. [Blame followed a move onto a symbolic link, and Git does not](bugs/fixed/blame-follows-a-move-onto-a-link.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
+1. [A branch hid its files from a search, and `may_land` ignored who asked](bugs/fixed/branch-hides-from-a-search.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
 1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
 1. [The clients denied a keyed change that had been made](bugs/fixed/client-denies-a-commit-that-was-made.md)

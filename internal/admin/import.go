@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/url"
 	"os"
-	"path"
 	"slices"
 	"strings"
 
@@ -228,32 +227,6 @@ func (m *importer) weighTarget(ctx context.Context) (err error) {
 		}
 	}
 	return nil
-}
-
-// chooseSliceRef gives the same name each time, so that an import can resume. Any writer may have made a ref that is in its way.
-func (m *importer) chooseSliceRef() {
-	const folder = wal.SlicePrefix
-	taken := make(map[string]bool)
-	take := func(name string) {
-		for ; strings.HasPrefix(name, folder); name = path.Dir(name) {
-			taken[name] = true
-			taken[sliceRefOf(name)] = true
-		}
-	}
-	_, isRef := m.target[folder]
-	for _, ref := range m.wanted {
-		take(ref.Name)
-		isRef = isRef || ref.Name == folder
-	}
-	for name := range m.target {
-		if strings.HasPrefix(name, folder) {
-			take(path.Dir(name)) // The ref itself may be an earlier run's.
-		}
-	}
-	m.sliceRef = ImportRef
-	for n := 1; taken[m.sliceRef] || (isRef && m.sliceRef == ImportRef); n++ {
-		m.sliceRef = fmt.Sprint(folder, "-import-", n)
-	}
 }
 
 func (m *importer) attempt(ctx context.Context) error {

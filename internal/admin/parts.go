@@ -6,10 +6,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 // One step along a ref's first parents can be too large for a push, though all of it once arrived in pushes that fitted:
@@ -219,4 +221,30 @@ func (s *source) addTrees(ctx context.Context, commits []git.ID, known map[git.I
 		known[id] = true
 		return err
 	}, "cat-file", "--batch-check=%(objectname)")
+}
+
+// chooseSliceRef gives the same name each time, so that an import can resume. Any writer may have made a ref that is in its way.
+func (m *importer) chooseSliceRef() {
+	const folder = wal.SlicePrefix
+	taken := make(map[string]bool)
+	take := func(name string) {
+		for ; strings.HasPrefix(name, folder); name = path.Dir(name) {
+			taken[name] = true
+			taken[sliceRefOf(name)] = true
+		}
+	}
+	_, isRef := m.target[folder]
+	for _, ref := range m.wanted {
+		take(ref.Name)
+		isRef = isRef || ref.Name == folder
+	}
+	for name := range m.target {
+		if strings.HasPrefix(name, folder) {
+			take(path.Dir(name)) // The ref itself may be an earlier run's.
+		}
+	}
+	m.sliceRef = ImportRef
+	for n := 1; taken[m.sliceRef] || (isRef && m.sliceRef == ImportRef); n++ {
+		m.sliceRef = fmt.Sprint(folder, "-import-", n)
+	}
 }

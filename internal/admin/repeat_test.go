@@ -49,7 +49,8 @@ func TestRepeatOfAnInterruptedRestoreKeepsThePushesSince(t *testing.T) {
 				defer close(over)
 				tell := sync.OnceFunc(func() { close(reached) })
 				command := proxied(t, s.c, func(send func() (int, string)) (int, string) {
-					if requests++; requests <= cut {
+					requests++
+					if requests <= cut {
 						return send()
 					}
 					if isSent {
