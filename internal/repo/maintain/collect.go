@@ -66,7 +66,7 @@ func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) err
 	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.waitsForLevel(snap.State) {
 		return c.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	}
-	if !isLarge(snap.State) {
+	if !c.limits.isLarge(snap.State) {
 		return c.condemnMostlyGarbage(ctx, snap)
 	}
 	c.graphFirst(ctx)

@@ -46,7 +46,7 @@ type part struct {
 func (j *job) newKeeper(ctx context.Context, snap *replica.Snapshot, list prune.List, condemned []bool, stage bool) *keeper {
 	w := &rewriter{
 		repack: &repack{base: snap.State, stage: stage}, job: j, ctx: ctx, snap: snap, space: j.NewSpace(), source: list.Source,
-		searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
+		searched: map[*pack.File]bool{}, largeBlobPackBytes: j.limits.largeBlobPackBytes,
 	}
 	for n, f := range list.Source.Files() {
 		if p := snap.Packs[n]; condemned[n] {

@@ -39,6 +39,17 @@ const (
 	reversalShare = 5
 )
 
+// thresholds are the sizes at which merges change their ways.
+type thresholds struct {
+	// largeRepoBytes of packs, large blobs aside, make a repository large.
+	largeRepoBytes                    int64
+	searchedBytes, largeBlobPackBytes int64
+}
+
+func usualThresholds() thresholds {
+	return thresholds{largeRepoBytes: largePackBytes, searchedBytes: maxSearchedBytes, largeBlobPackBytes: minLargeBlobPackBytes}
+}
+
 // A merger decides which packs to join.
 type merger struct{ *job }
 
@@ -149,7 +160,7 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 			if slices.Contains(taken, true) {
 				outcome = othersAtWork
 			} else if quiet && !snap.Collecting() {
-				all := planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.mergeBytes())
+				all := m.limits.planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.mergeBytes())
 				all = append(all, m.planSegmentSearches(snap.State)...)
 				return all[:min(1, len(all))]
 			}
@@ -202,7 +213,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 				return err
 			}
 			packs := packsThrough(snap.State, began)
-			merges := planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.mergeBytes())
+			merges := m.limits.planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.mergeBytes())
 			merges = append(merges, m.fewSegmentSearches(snap.State)...)
 			merges = merges[:min(len(merges), maxMergesAtOnce)]
 			more = len(merges) > 0
@@ -223,8 +234,8 @@ func (m merger) mergeAll(ctx context.Context) error {
 
 // planQuietMerges returns the next merges of the first packs of a quiet repository, which can go side by side.
 // An import brings the default branch with the last slice of its history. Until then no version is the newest.
-func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, limitBytes int64) []*repack {
-	if r := planReversal(s, packs); hasDefaultBranch && r != nil {
+func (t thresholds) planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, limitBytes int64) []*repack {
+	if r := t.planReversal(s, packs); hasDefaultBranch && r != nil {
 		return []*repack{r}
 	}
 	if r := planMerge(packs, limitBytes); r != nil {
@@ -232,7 +243,7 @@ func planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, lim
 	}
 	var searches []*repack
 	for i, p := range packs {
-		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !onlyCopies(s, p) {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !t.onlyCopies(s, p) {
 			searches = append(searches, &repack{inputs: packs[i : i+1]})
 		}
 	}
@@ -245,7 +256,7 @@ func reverses(before []*wal.Pack) bool { return len(withoutLargeBlobPacks(before
 
 // planReversal returns a merge of the first packs of a small repository, if enough of them has not been reversed.
 // A fork's copy of a pack that it borrows would cost more than it saves.
-func planReversal(s *wal.State, packs []*wal.Pack) *repack {
+func (t thresholds) planReversal(s *wal.State, packs []*wal.Pack) *repack {
 	if end := slices.IndexFunc(packs, func(p *wal.Pack) bool { return borrowed(s, p) }); end >= 0 {
 		packs = packs[:end]
 	}
@@ -256,15 +267,15 @@ func planReversal(s *wal.State, packs []*wal.Pack) *repack {
 			forward += p.Link.Size
 		}
 	}
-	if s.SealedPacks() > 0 || total >= largePackBytes || forward <= total/reversalShare {
+	if s.SealedPacks() > 0 || total >= t.largeRepoBytes || forward <= total/reversalShare {
 		return nil
 	}
 	return &repack{inputs: packs, keepLargeBlobs: true}
 }
 
 // isLarge is true of a repository whose clones take their bytes from segments, or will once those can be made.
-func isLarge(s *wal.State) bool {
-	return s.SealedPacks() > 0 || sum(sizes(withoutLargeBlobPacks(s.Packs))) >= largePackBytes
+func (t thresholds) isLarge(s *wal.State) bool {
+	return s.SealedPacks() > 0 || sum(sizes(withoutLargeBlobPacks(s.Packs))) >= t.largeRepoBytes
 }
 
 // planMerge returns a merge of up to limitBytes that is worthwhile, with no drafts yet, or nil.
@@ -283,8 +294,8 @@ func planMerge(packs []*wal.Pack, limitBytes int64) *repack {
 }
 
 // onlyCopies reports whether a merge of some packs is not worth a search for deltas. See journal/decisions/segments.md.
-func onlyCopies(s *wal.State, packs ...*wal.Pack) bool {
-	return sum(sizes(packs)) >= maxSearchedBytes && isLarge(s)
+func (t thresholds) onlyCopies(s *wal.State, packs ...*wal.Pack) bool {
+	return sum(sizes(packs)) >= t.searchedBytes && t.isLarge(s)
 }
 
 func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) error {
@@ -293,7 +304,7 @@ func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) er
 			return m.searchSegment(ctx, snap, r, s)
 		}
 	}
-	if m.fast || onlyCopies(snap.State, r.rewritten()...) {
+	if m.fast || m.limits.onlyCopies(snap.State, r.rewritten()...) {
 		files, err := snap.Files(ctx, r.rewritten())
 		if err != nil {
 			return err

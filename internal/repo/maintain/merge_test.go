@@ -80,7 +80,7 @@ func TestQuietRepositoryIsReversedOnlyWhereEnoughHasChanged(t *testing.T) {
 			s.Packs = append(s.Packs, &wal.Pack{Link: link, Repacked: true, Reversed: mib < 0})
 		}
 		var got []int64
-		if merge := planReversal(s, s.Packs); merge != nil {
+		if merge := usualThresholds().planReversal(s, s.Packs); merge != nil {
 			for _, size := range sizes(merge.inputs) {
 				got = append(got, size>>20)
 			}
@@ -96,7 +96,7 @@ func TestLargeRepositorySearchesOnlyItsSmallPacks(t *testing.T) {
 	for _, size := range []int64{maxPackBytes, maxSearchedBytes, maxSearchedBytes - 1} {
 		s.Packs = append(s.Packs, &wal.Pack{Link: bucket.Link{Key: testRepo.NewKey(0, wal.KindPack), Size: size}, Repacked: true, Verbatim: true})
 	}
-	if merges := planQuietMerges(s, s.Packs, true, maxPackBytes); len(merges) != 1 || merges[0].inputs[0] != s.Packs[2] {
+	if merges := usualThresholds().planQuietMerges(s, s.Packs, true, maxPackBytes); len(merges) != 1 || merges[0].inputs[0] != s.Packs[2] {
 		t.Errorf("%d packs would be searched, want only the last", len(merges))
 	}
 }

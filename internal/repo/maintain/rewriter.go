@@ -93,7 +93,7 @@ func rewriterOf(ctx context.Context, j *job, snap *replica.Snapshot, source *pac
 	r.base = s
 	w := &rewriter{
 		repack: r, job: j, ctx: ctx, snap: snap, space: j.NewSpace(), source: source, later: files[end:],
-		method: method{reverse: reverses(s.Packs[:start])}, searched: map[*pack.File]bool{}, largeBlobPackBytes: minLargeBlobPackBytes,
+		method: method{reverse: reverses(s.Packs[:start])}, searched: map[*pack.File]bool{}, largeBlobPackBytes: j.limits.largeBlobPackBytes,
 	}
 	var before []*pack.File
 	var stored int64
@@ -118,7 +118,7 @@ func copierOf(ctx context.Context, j *job, s *wal.State, r *repack, files []*pac
 	return &rewriter{
 		repack: r, job: j, ctx: ctx, space: j.NewSpace(), source: pack.NewSet(nil, files...), replaced: files,
 		method: method{copies: true, postponed: true}, hurried: true,
-		budget: j.config.NewBudget(sum(sizes(r.inputs)), spareFoldWorkBytes), largeBlobPackBytes: minLargeBlobPackBytes,
+		budget: j.config.NewBudget(sum(sizes(r.inputs)), spareFoldWorkBytes), largeBlobPackBytes: j.limits.largeBlobPackBytes,
 	}
 }
 

@@ -58,6 +58,8 @@ type env struct {
 	markedWithin func(retain time.Duration) time.Duration
 	// stagedPackBytes caps the packs that a collection writes. It is maxPackBytes, except in tests.
 	stagedPackBytes int64
+	// limits are the usual ones, except in tests.
+	limits thresholds
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
 	largeFold sync.Mutex
 }
@@ -100,6 +102,7 @@ func New(config Config) *Service {
 	s.Forks = fork.New(shared, fork.Upkeep{AwaitCheckpoint: s.awaitCheckpoint, HastenRound: s.hastenRound})
 	s.Verifier = &verify.Service{Env: shared, Forks: s.Forks, MaySweep: s.maySweep}
 	s.stagedPackBytes = maxPackBytes
+	s.limits = usualThresholds()
 	s.markedWithin = replica.MarkedWithin
 	s.requests.next = map[runKey]*sharedRun{}
 	s.requests.turnedAway = map[runKey]*member{}
