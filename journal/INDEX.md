@@ -756,6 +756,7 @@
 
 #### Broken promise
 
+1. [One amended commit could triple a repository](bugs/fixed/amend-multiplies-a-large-file.md)
 1. [A link with a NUL in it kept a commit from being archived](bugs/fixed/archive-of-a-link-with-nul.md)
 1. [Many refused refs kept a mirror from copying others](bugs/fixed/bad-refs-starve-good-ones.md)
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
@@ -819,6 +820,7 @@
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
 1. [One flipped bit in the format level stopped the whole backup](bugs/fixed/flipped-level-stops-the-copy.md)
+1. [An idle fork was merged for ever](bugs/fixed/fork-merges-for-ever.md)
 1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
 1. [A fork took two of the requests that its source's owner is allowed](bugs/fixed/forks-count-twice-against-a-limit.md)
@@ -861,6 +863,7 @@
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Pushes by libgit2 and go-git failed behind nginx with a prefix and no header](bugs/fixed/libgit2-fails-behind-plain-nginx.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
+1. [One plain push could make every gc fail](bugs/fixed/linear-push-stops-gc.md)
 1. [Clones were held to a tenth of an idle server's link](bugs/fixed/link-held-at-its-floor.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
 1. [A long export from the backup ended the copying](bugs/fixed/long-export-ends-the-backup.md)
@@ -991,6 +994,7 @@
 1. [Two copies of a deletion refused each other](bugs/fixed/twin-deletions-refuse-each-other.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
 1. [A deletion of format 4 was forgotten within its window, at its undelete](bugs/fixed/undelete-forgets-a-deletion-of-format-4.md)
+1. [An undelete forgot which packs were never searched](bugs/fixed/undelete-forgets-unsearched-packs.md)
 1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)

@@ -147,6 +147,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [An intent is never refused](decisions/intents.md)
 1. [A repository's identity is its lineage](decisions/kin.md)
 1. [No late write undoes a purge, and a purge takes LFS objects](decisions/late-writes-and-purges.md)
+1. [A delta that loses its base rests on its nearest kin](decisions/lost-bases.md)
 1. [Collection marks from the packs' graphs, and copies only what has garbage](decisions/marking-by-graphs.md)
 1. [One function says what upkeep runs when](decisions/one-scheduler.md)
 1. [Finding a lost index, and what a copy has lost](decisions/proof-of-a-copy.md)

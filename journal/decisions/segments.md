@@ -41,7 +41,7 @@ Git's own history, 414,000 objects, was pushed in 17 slices and collected. One r
 | f9f247db, which searches it all as one pack | 124 | 64 |
 
 Having its bases made the second segment 23% larger. It keeps each chain of deltas within one pack, so a read of an old version does not go through all history, and it makes reversal free.
-Short segments do without, or each would have a whole copy of every file that it changes. The first row is had by ignoring `d.full` in `writeLast`.
+It is [given up where it adds over a quarter](lost-bases.md). Short segments do without, or each would have a whole copy of every file that it changes. The first row is had by ignoring `d.full` in `writeLast`.
 
 A search of a full segment takes minutes, and clones would meanwhile plan more and more. So a seal only copies, and the search comes once the pushes have stopped.
 It is an ordinary repack whose output has the same record. In all, the server took 157 processor-seconds for this history, against 125 before.

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"kedge.dev/kedge/internal/git"
 )
@@ -22,6 +23,14 @@ type Cache struct {
 	shards *[cacheShards]cacheShard
 	// maxItemBytes bounds the cost of what is put in through this Cache.
 	maxItemBytes int64
+	// large, unless nil, has the items that cost more.
+	large *largeShard
+}
+
+type largeShard struct {
+	cacheShard
+	// isUsed spares most misses the one lock.
+	isUsed atomic.Bool
 }
 
 type cacheShard struct {
@@ -43,10 +52,17 @@ type cacheItem struct {
 func NewCache(limitBytes int64) *Cache {
 	c := &Cache{shards: new([cacheShards]cacheShard), maxItemBytes: limitBytes / cacheShards / minItemsPerShard}
 	for i := range c.shards {
-		s := &c.shards[i]
-		s.items, s.limitBytes = map[git.ID]*cacheItem{}, limitBytes/cacheShards
-		s.ring.prev, s.ring.next = &s.ring, &s.ring
+		c.shards[i].limitBytes = limitBytes / cacheShards
+		c.shards[i].clear()
 	}
+	return c
+}
+
+// NewRepackCache is NewCache with as much again for the bodies that are too large for that. A repack goes through the versions of one file in turn.
+func NewRepackCache(limitBytes int64) *Cache {
+	c := NewCache(limitBytes)
+	c.large = &largeShard{cacheShard: cacheShard{limitBytes: limitBytes}}
+	c.large.clear()
 	return c
 }
 
@@ -61,13 +77,22 @@ func (c *Cache) Put(id git.ID, body []byte) {
 	if c == nil {
 		return
 	}
-	s, item := &c.shards[id.Head()[0]%cacheShards], &cacheItem{id: id, body: body}
+	switch item := (&cacheItem{id: id, body: body}); {
+	case item.cost() <= c.maxItemBytes:
+		c.shards[id.Head()[0]%cacheShards].put(item)
+	case c.large != nil && item.cost() <= c.large.limitBytes/minItemsPerShard:
+		c.large.isUsed.Store(true)
+		c.large.put(item)
+	}
+}
+
+func (s *cacheShard) put(item *cacheItem) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if item.cost() > c.maxItemBytes || s.items[id] != nil {
+	if s.items[item.id] != nil {
 		return
 	}
-	s.items[id] = item
+	s.items[item.id] = item
 	item.linkAfter(&s.ring)
 	for s.usedBytes += item.cost(); s.usedBytes > s.limitBytes; {
 		oldest := s.ring.prev
@@ -105,19 +130,32 @@ func (c *Cache) Weight(tree git.ID) git.Weight {
 // Clear forgets everything, and frees the memory.
 func (c *Cache) Clear() {
 	for i := range c.shards {
-		s := &c.shards[i]
-		s.mu.Lock()
-		s.items, s.usedBytes = map[git.ID]*cacheItem{}, 0
-		s.ring.prev, s.ring.next = &s.ring, &s.ring
-		s.mu.Unlock()
+		c.shards[i].clear()
 	}
+	if c.large != nil {
+		c.large.clear()
+	}
+}
+
+func (s *cacheShard) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.items, s.usedBytes = map[git.ID]*cacheItem{}, 0
+	s.ring.prev, s.ring.next = &s.ring, &s.ring
 }
 
 func (c *Cache) get(id git.ID) ([]byte, bool) {
 	if c == nil {
 		return nil, false
 	}
-	s := &c.shards[id.Head()[0]%cacheShards]
+	body, ok := c.shards[id.Head()[0]%cacheShards].get(id)
+	if !ok && c.large != nil && c.large.isUsed.Load() {
+		return c.large.get(id)
+	}
+	return body, ok
+}
+
+func (s *cacheShard) get(id git.ID) ([]byte, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	item := s.items[id]

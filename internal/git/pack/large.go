@@ -223,6 +223,24 @@ func (e largeEntry) inflate(w io.Writer) error {
 	return nil
 }
 
+// Head returns about the first n bytes of an object that is stored whole, and reads no more than that takes. They are not checked against the entry's checksum.
+func (s *Set) Head(o Object, n int64) ([]byte, error) {
+	raw := make([]byte, min(o.Length, n))
+	if err := o.File.readAt(s.context(), raw, o.Offset); err != nil {
+		return nil, err
+	}
+	_, headerBytes, err := ParseHeader(o.ID.Hash(), raw)
+	if err != nil {
+		return nil, o.corrupt()
+	}
+	z, err := zlib.NewReader(bytes.NewReader(raw[headerBytes:]))
+	if err != nil {
+		return nil, o.corrupt()
+	}
+	head, _ := io.ReadAll(io.LimitReader(z, n)) // The stream is cut short.
+	return head, nil
+}
+
 // Whole returns an entry of o, which was found in s, that needs no base and
 // outlives its pack.
 func (s *Set) Whole(o Object) (Entry, error) {

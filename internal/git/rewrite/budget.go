@@ -97,6 +97,14 @@ func (b *Budget) Reserve(_ string, bytes int64) error {
 	return nil
 }
 
+// allow adds stored bytes that the job turns out to take the place of, as if they had been among its own.
+func (p *plan) allow(storedBytes int64) {
+	p.Budget.workBytes += workRatio * storedBytes
+	if p.output != nil {
+		p.output.room += growthRatio * storedBytes
+	}
+}
+
 func (p *plan) hasReadEnough() bool { return p.read > p.Budget.workBytes/searchShare }
 
 func (p *plan) isSpent() bool {

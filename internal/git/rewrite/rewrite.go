@@ -47,10 +47,16 @@ type Job struct {
 	// Budget is shared by the jobs of one repack.
 	Budget *Budget
 	// Verbatim copies the entries as they are, in their order, at a cost in proportion to their stored bytes.
-	// It rebuilds only a delta whose base is gone. If the forms are all those of some packs, Before may be nil.
+	// It rebuilds only a delta whose base is gone (orphans.go). If the forms are all those of some packs, Before may be nil.
 	Verbatim bool
 	// LosesBases says that a Verbatim job may have many deltas to rebuild, so its output too is bounded by the Budget.
 	LosesBases bool
+	// OnHeir, unless nil, is told when a Verbatim job gives an object the bytes of a base that it has lost.
+	OnHeir func(lost pack.Object, heir git.ID)
+	// Heirs has such pairs from earlier jobs. One that was lost becomes a delta on its heir, if Before has that, so its bytes are stored once.
+	Heirs map[git.ID]git.ID
+	// MaxBytes, unless zero, makes a larger output too costly, whatever the Budget.
+	MaxBytes int64
 }
 
 // A class says who needs an object. No delta rests on a base that fewer need, since those
@@ -107,6 +113,8 @@ type plan struct {
 	spool *scratch.Spool
 	// entries writes to the spool.
 	entries io.Writer
+	// output is nil until the pack is begun, and if it has no bound.
+	output *boundedWriter
 	// read counts the bytes of the bodies that have been made, or found in the cache.
 	read int64
 }
@@ -116,6 +124,9 @@ func (j Job) Write(ctx context.Context, out io.Writer, space *scratch.Space) err
 	p := &plan{Job: j, ctx: ctx, space: space, spool: space.Spool()}
 	p.Source = j.Source.Metered(j.Budget).Counting(&p.read)
 	p.entries = &boundedWriter{p.spool, j.Budget.outputBytes}
+	if j.MaxBytes > 0 {
+		out = &boundedWriter{out, j.MaxBytes}
+	}
 	if j.Verbatim && j.LosesBases {
 		return p.within(out, p.copyAll)
 	} else if j.Verbatim {
@@ -132,9 +143,9 @@ func (j Job) Write(ctx context.Context, out io.Writer, space *scratch.Space) err
 
 // within charges what is written to the budget.
 func (p *plan) within(out io.Writer, write func(io.Writer) error) error {
-	bounded := &boundedWriter{out, p.Budget.outputBytes}
-	err := write(bounded)
-	p.Budget.outputBytes = bounded.room
+	p.output = &boundedWriter{out, p.Budget.outputBytes}
+	err := write(p.output)
+	p.Budget.outputBytes = p.output.room
 	return err
 }
 

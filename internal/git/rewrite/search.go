@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -15,6 +16,8 @@ const (
 	window = 8
 	// An object over wideSearchBytes is compared only with its previous and next versions, and its base's heir.
 	wideSearchBytes = 1 << 20
+	// A smaller object is left to the wide search, since each heir takes memory.
+	minHeirBytes = 8 << 10
 	// Below minMediaBytes, even text may not compress.
 	minMediaBytes = 512
 	// A delta of smallDeltaBytes is about the least that a change takes, and ends a search.
@@ -101,7 +104,7 @@ type searcher struct {
 	// anchor is the last shallow object that rests on none in its window. When a chain has grown
 	// too long, the next begins with a delta on the anchor, where it would otherwise begin whole.
 	anchor number
-	// heirs has, for a stored base, a large delta on it that is now whole. The others may rest on that.
+	// heirs has, for a stored base, a large delta on it that is now whole. The base and its other deltas may rest on that.
 	heirs  map[git.ID]number
 	best   []byte
 	stream bytes.Buffer
@@ -202,7 +205,7 @@ func (s *searcher) improve(n number, others []number) error {
 		return err
 	}
 	candidates = append(candidates, s.heirs[lost])
-	if err := s.tryEach(&c, candidates, isSettled); err != nil {
+	if err := cmp.Or(s.tryEach(&c, candidates, isSettled), s.tryEach(&c, []number{s.heirs[o.ID]}, false)); err != nil {
 		return err
 	}
 	if !isSettled && at.class != inNewestTree && !at.previous.IsZero() && s.find(at.previous) == 0 {
@@ -246,9 +249,9 @@ func (s *searcher) tryEach(c *choice, candidates []number, isSettled bool) error
 	return nil
 }
 
-// largeDeltaBase returns the stored base of an object that is too large for the wide search, or zero.
+// largeDeltaBase returns the stored base of an object that is worth having an heir, or zero.
 func largeDeltaBase(o pack.Object) (git.ID, error) {
-	if o.Size <= wideSearchBytes || o.Depth == 0 {
+	if o.Size < minHeirBytes || o.Depth == 0 {
 		return git.ID{}, nil
 	}
 	e, err := o.Entry()

@@ -28,14 +28,14 @@ func (p *plan) copyAll(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	scanner, next := p.Source.Scan(), 0
+	c, next := &copier{plan: p, to: w, scanner: p.Source.Scan(), lineages: map[git.ID]lineage{}}, 0
 	done := cost.Tally(p.ctx, "objects written", ids.Len())
 	for o, err := range p.Forms {
 		// The ids are in the order of their first forms.
 		if err == nil && next < ids.Len() && o.ID == ids.At(next) {
 			next++
 			done.Add(1)
-			err = p.copyOne(w, scanner, o)
+			err = c.copyOne(o)
 		}
 		if err := cmp.Or(err, cost.Check(p.ctx)); err != nil {
 			return err
@@ -47,29 +47,40 @@ func (p *plan) copyAll(out io.Writer) error {
 	return w.Close()
 }
 
-func (p *plan) copyOne(w *pack.Writer, scanner *pack.Scanner, o pack.Object) error {
-	if raw := scanWhole(scanner, o); raw != nil {
-		if h, n, err := pack.ParseHeader(o.ID.Hash(), raw); err == nil && !h.IsDelta() {
-			return w.AddCompressed(o, h.Size, raw[n:])
+func (c *copier) copyOne(o pack.Object) error {
+	if heir, ok := c.Heirs[o.ID]; ok {
+		if done, err := c.restOnHeir(o, heir); done || err != nil {
+			return err
 		}
 	}
-	if o.Depth > 0 && p.Before != nil {
-		e, err := p.Source.Entry(o)
-		_, precedes := w.Depth(e.BaseID)
-		if !precedes && err == nil {
-			_, precedes, err = p.Before.Find(e.BaseID)
+	if raw := scanWhole(c.scanner, o); raw != nil {
+		if h, n, err := pack.ParseHeader(o.ID.Hash(), raw); err == nil && !h.IsDelta() {
+			return c.to.AddCompressed(o, h.Size, raw[n:])
 		}
-		if !precedes && err == nil && p.Coming != nil {
-			precedes, err = p.Coming(e.BaseID)
+	}
+	if o.Depth > 0 && c.Before != nil {
+		e, err := c.Source.Entry(o)
+		if err != nil {
+			return err
+		}
+		if !e.IsDelta() {
+			return c.to.Copy(o, c.Source, c.Before)
+		}
+		_, precedes := c.to.Depth(e.BaseID)
+		if !precedes {
+			_, precedes, err = c.Before.Find(e.BaseID)
+		}
+		if !precedes && err == nil && c.Coming != nil {
+			precedes, err = c.Coming(e.BaseID)
 		}
 		if err != nil {
 			return err
 		}
 		if !precedes {
-			return w.Copy(o, p.Source, p.Before)
+			return c.copyOrphan(o, e)
 		}
 	}
-	return w.Keep(o, p.Source)
+	return c.to.Keep(o, c.Source)
 }
 
 // scanWhole returns the entry of a small object that is no delta, or else nil.

@@ -48,11 +48,7 @@ func (s *Share) Bytes() int64 { return s.OrdinaryBytes + s.LargeBytes }
 
 // Add adds a commit, a tree or a blob, unless it has been added.
 func (c Contents) Add(o pack.Object) {
-	s := c[o.File]
-	if s == nil {
-		s = new(Share)
-		c[o.File] = s
-	}
+	s := c.shareOf(o.File)
 	section, bytes := Blobs, &s.OrdinaryBytes
 	switch {
 	case o.Type == git.TypeCommit:
@@ -65,6 +61,32 @@ func (c Contents) Add(o pack.Object) {
 	if s.rows[section].CheckedAdd(o.Row) {
 		*bytes += o.Length + indexedBytes
 	}
+}
+
+// AddAsDelta is Add for an object that is to become a short delta, whatever its entry is now.
+func (c Contents) AddAsDelta(o pack.Object) {
+	o.Length = 0
+	c.Add(o)
+}
+
+// AddFiles adds all the objects of some packs.
+func (c Contents) AddFiles(files []*pack.File) error {
+	for _, f := range files {
+		for o, err := range f.All() {
+			if err != nil {
+				return err
+			}
+			c.Add(o)
+		}
+	}
+	return nil
+}
+
+func (c Contents) shareOf(f *pack.File) *Share {
+	if c[f] == nil {
+		c[f] = new(Share)
+	}
+	return c[f]
 }
 
 // AddAll adds the objects of another. The bytes of those that both have are counted twice.

@@ -73,7 +73,7 @@ func (s *State) keepDeleted(e *Entry) {
 	s.Log.Recoverable = append(slices.Clip(s.Log.Recoverable), DeletedRepo{
 		Position: s.Position, UnixMillis: e.UnixMillis, Actor: e.Actor, FirstEvent: firstEvent, FreesName: e.Delete.FreesName,
 		Fork: Fork{
-			Ancestors: lineage, Pins: s.Descent.Pins, Packs: s.PacksToFork(),
+			Ancestors: lineage, Pins: s.Descent.Pins, Packs: s.PacksToFork(e.Format),
 			RefCount: s.RefStats.Count, BranchesAndTags: s.RefStats.BranchesAndTags, Version: s.Version(s.Position), Reports: s.Gate.Reports,
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 			FormerDefaults: s.FormerDefaults,

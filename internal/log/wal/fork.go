@@ -134,9 +134,14 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 
 // PacksToFork returns the packs as another repository can begin with them: all of them
 // live, and with no position of this log.
-func (l *PackList) PacksToFork() (packs []*Pack) {
+func (l *PackList) PacksToFork(format Format) (packs []*Pack) {
 	for _, p := range l.Packs {
-		packs = append(packs, &Pack{Link: p.Link, Repacked: p.Repacked, LargeBlobs: p.LargeBlobs, Tail: p.Tail, Sealing: p.Sealing})
+		kept := *p
+		kept.Condemned, kept.Newest = false, 0
+		if format < Format10 {
+			kept.Verbatim, kept.Reversed = false, false
+		}
+		packs = append(packs, &kept)
 	}
 	return packs
 }

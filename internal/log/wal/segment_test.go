@@ -127,7 +127,7 @@ func TestSegmentsEndAtAPackThatIsCondemnedOrReplaced(t *testing.T) {
 			copied.Link.Key = s.newPack().Link.Key
 			s.log(repackOf([]*Pack{large}, &copied), Accepted)
 			s.wantTips(valueA, valueB, valueC)
-			if fork := (PackList{Packs: s.PacksToFork()}); len(fork.Segments()) != 3 {
+			if fork := (PackList{Packs: s.PacksToFork(NewestFormat)}); len(fork.Segments()) != 3 {
 				t.Errorf("a fork has %d segments, want all three", len(fork.Segments()))
 			}
 

@@ -289,7 +289,7 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 	}
 	f.countLoosePacks(snap)
 	fork := &wal.Fork{
-		Ancestors: snap.Lineage(), Pins: snap.Descent.Pins, Packs: snap.PacksToFork(), Derived: snap.Derived, Version: snap.Version(snap.Position),
+		Ancestors: snap.Lineage(), Pins: snap.Descent.Pins, Packs: snap.PacksToFork(f.parent.Replica.Format()), Derived: snap.Derived, Version: snap.Version(snap.Position),
 		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
 	}
 	fork.ObjectHash, fork.OpenHash = snap.ObjectHash, snap.OpenHash // Either shows that the level is 9.

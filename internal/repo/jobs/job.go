@@ -282,7 +282,7 @@ func (j *Job) Upload(ctx context.Context, key string, content *scratch.Spool) (b
 
 // NewSource returns a Set for one step.
 func (j *Job) NewSource(files []*pack.File) *pack.Set {
-	return pack.NewSet(pack.NewCache(min(maxCacheBytes, cmp.Or(j.MemoryBytes/32, maxCacheBytes))), files...)
+	return pack.NewSet(pack.NewRepackCache(min(maxCacheBytes, cmp.Or(j.MemoryBytes/32, maxCacheBytes))), files...)
 }
 
 // Needs returns the files that a snapshot needs.

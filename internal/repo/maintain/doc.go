@@ -3,6 +3,7 @@
 //	fold        combine the small packs of recent pushes into one (merge.go)
 //	merge       combine packs into larger ones, and in a small repository turn their deltas round (merge.go)
 //	seal        move what the default branch reaches into segments (seal.go)
+//	slim        make deltas of the versions of a file that are stored whole (slim.go)
 //	condemn     mark the packs that have garbage for removal, after copying what is live (survey.go, keep.go, collect.go)
 //	drop        rescue what is still needed from those packs, and remove them (collect.go)
 //	sweep       delete from the bucket the keys that nothing names (sweep.go)

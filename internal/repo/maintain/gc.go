@@ -16,7 +16,6 @@ import (
 	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/derive"
 	"kedge.dev/kedge/internal/repo/jobs"
 	"kedge.dev/kedge/internal/repo/verify"
 )
@@ -108,6 +107,9 @@ func finishRequested(ctx context.Context, j *job, plan *sweepPlan) (err error) {
 	if err == nil {
 		err = j.Confirmed(ctx, j.report.describe)
 	}
+	if err == nil && j.untidy != nil {
+		err = fmt.Errorf("the sweep is done, but the repack is not: %w", j.untidy)
+	}
 	if err == nil && j.keptGarbage > 0 {
 		err = fmt.Errorf("%w: %d unreachable objects can still be fetched, since the deltas on them are too costly for a server to make again; "+
 			"to remove them, run: kedge repo gc %s --bucket URL", ErrGarbageKept, j.keptGarbage, j.Repo)
@@ -197,17 +199,7 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.seal(ctx); err != nil {
-		return err
-	}
-	c.graphFirst(ctx)
-	if err := (merger{c.job}).mergeAll(ctx); err != nil {
-		return err
-	}
-	if err := c.Step(ctx, jobs.TaskMerge, c.mendEmptyDeltas); err != nil {
-		return err
-	}
-	if err := errors.Join(derive.DropBad(ctx, c.Job, derive.Matches), derive.SnapshotPack(ctx, c.Job, true), c.derive(ctx, true)); err != nil {
+	if err := c.tidy(ctx); err != nil {
 		return err
 	}
 	return c.LogEntry(ctx, jobs.TaskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{Collected: collected}} })

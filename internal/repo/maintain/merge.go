@@ -174,7 +174,7 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 		return m.withClaim(snap.State, plan, func(r []*repack) error {
 			outcome = merged
 			claimed()
-			return m.merge(ctx, snap, r[0])
+			return m.advance(ctx, snap, r[0])
 		})
 	})
 	return outcome, err
@@ -222,7 +222,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 				walked = append(walked, jobs.WalkedBytes(r.inputs...))
 			}
 			return m.InParallelWithin(ctx, m.BytesAtOnce(), walked, func(ctx context.Context, i int) error {
-				return m.merge(ctx, snap, merges[i])
+				return m.advance(ctx, snap, merges[i])
 			})
 		})
 		if err != nil {
@@ -267,7 +267,7 @@ func (t thresholds) planReversal(s *wal.State, packs []*wal.Pack) *repack {
 			forward += p.Link.Size
 		}
 	}
-	if s.SealedPacks() > 0 || total >= t.largeRepoBytes || forward <= total/reversalShare {
+	if t.isLarge(s) || forward <= total/reversalShare {
 		return nil
 	}
 	return &repack{inputs: packs, keepLargeBlobs: true}

@@ -44,6 +44,8 @@ type repack struct {
 	staged []*wal.Pack
 	// exact says that the drafts are a copy of every entry, and so rest on nothing that the inputs did not.
 	exact bool
+	// mustAdvance says that it was planned only to lessen a [debt].
+	mustAdvance bool
 	// outputs describes the drafts, once they are being published.
 	outputs []*wal.Pack
 	// base is the state from which it was prepared.
@@ -111,6 +113,9 @@ func (w *rewriter) logRepack() error {
 		at := cmp.Or(d.newest, newest(w.base, w.inputs))
 		w.outputs[i] = &wal.Pack{Repacked: true, Newest: at, LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed, Sealing: d.sealing}
 	}
+	if w.mustAdvance && !debtOf(w.outputs).isBelow(debtOf(w.rewritten())) {
+		return errNoProgress
+	}
 	defer func() { w.Replica.Withdraw(w.intended) }()
 	return w.UntilNotStale(w.ctx, w.base, func(ctx context.Context, s *wal.State) (wal.Code, error) {
 		return w.uploadAndPropose(ctx, s)
@@ -126,6 +131,9 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 	if code, err := w.upload(ctx, s, &e); err != nil || code != wal.Accepted {
 		return code, err
 	}
+	if last := len(w.drafts) - 1; last > 0 && w.drafts[last].sealing != nil {
+		w.outputs[last].Sealing = withParts(*w.drafts[last].sealing, w.outputs[:last])
+	}
 	for i, out := range w.outputs {
 		if !w.base.HasRun(w.inputs) {
 			e.Repack.Places = append(e.Repack.Places, w.drafts[i].place)
@@ -135,6 +143,15 @@ func (w *rewriter) uploadAndPropose(ctx context.Context, s *wal.State) (wal.Code
 		}
 	}
 	return w.Submit(ctx, s, e)
+}
+
+// withParts returns a segment's record with more packs of large blobs. Their content is known only once they are uploaded.
+func withParts(s wal.Sealing, parts []*wal.Pack) *wal.Sealing {
+	s.Parts = slices.Clone(s.Parts)
+	for _, part := range parts {
+		s.Parts = append(s.Parts, part.Content())
+	}
+	return &s
 }
 
 // upload uploads the outputs that s could not link, and gives the entry the tails of them all. Its code is that of their intents.

@@ -227,6 +227,11 @@ func (w *rewriter) write(forms iter.Seq2[pack.Object, error], count int) error {
 	w.reverse = w.reverse && !tip.ID.IsZero()
 	job := w.jobFor(forms, count)
 	job.Tip, job.Reverse = tip.ID, w.reverse
+	return w.addChecked(job)
+}
+
+// addChecked adds the verified pack of a job, or two as add does.
+func (w *rewriter) addChecked(job rewrite.Job) error {
 	all, err := w.produce(func(out io.Writer, work *scratch.Space) error { return job.Write(w.ctx, out, work) })
 	if err != nil {
 		return err

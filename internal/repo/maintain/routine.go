@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -22,6 +23,8 @@ const (
 	// sweepGrace lets a replica that is a moment behind read what has just been
 	// superseded. One that misses it starts again from a newer state.
 	sweepGrace = 15 * time.Second
+
+	costlySealGap = 10 * time.Minute
 )
 
 // A routine is the work for which nobody asks. [Next] says when each part is done.
@@ -66,6 +69,23 @@ func (r routine) foldLeftovers(ctx context.Context) error {
 		return err
 	}
 	return r.round(ctx)
+}
+
+// sealUnlessCostly leaves out the seals that soon follow one that was too costly. Each would use up a budget for nothing.
+func (r routine) sealUnlessCostly(ctx context.Context) error {
+	for repo, at := range r.costlySeals.Range {
+		if time.Since(at.(time.Time)) >= costlySealGap {
+			r.costlySeals.Delete(repo)
+		}
+	}
+	if _, wasCostly := r.costlySeals.Load(r.Repo); wasCostly {
+		return nil
+	}
+	err := r.seal(ctx)
+	if errors.Is(err, rewrite.ErrCostly) {
+		r.costlySeals.Store(r.Repo, time.Now())
+	}
+	return err
 }
 
 // closeIfChanged closes the generation if enough of the repository was written in it, and returns what may then

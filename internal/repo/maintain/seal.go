@@ -14,7 +14,8 @@ import (
 )
 
 // Sealing moves what the default branch reaches into segments at the front of the list, from which a clone takes bytes with no plan.
-// This file chooses what each segment has, and sealpacks.go writes it. journal/decisions/segments.md has the reasons for the sizes.
+// This file chooses what each segment has, sealpacks.go writes it, and sealtrim.go the packs that it leaves.
+// journal/decisions/segments.md has the reasons for the sizes.
 
 const (
 	// A repository gets no segment until it has one part in unsealedShare of [Config.SegmentBytes].
@@ -27,6 +28,8 @@ const (
 	segmentGrowth = 4
 	// A fork copies at most maxBorrowedCommits into its segments, until most of its bytes are its own.
 	maxBorrowedCommits = 4 * dueCommits
+	// maxHeirs bounds a sealer's memory.
+	maxHeirs = 1 << 18
 )
 
 // A sealer makes the segments that are due.
@@ -37,6 +40,22 @@ type sealer struct {
 	since git.ID
 	// taken has, by name, how many bytes it has taken from each pack that is still listed.
 	taken map[string]int64
+	// heirs has the objects outside the segments whose bytes a segment had to take in, each with the object that has them there.
+	// Inherited is like taken, for those bytes.
+	heirs     map[git.ID]git.ID
+	inherited map[string]int64
+}
+
+func (j *job) newSealer() *sealer {
+	return &sealer{job: j, taken: map[string]int64{}, heirs: map[git.ID]git.ID{}, inherited: map[string]int64{}}
+}
+
+// noteHeir is given an object of a pack, and an earlier one that has most of its bytes.
+func (s *sealer) noteHeir(p *wal.Pack, o pack.Object, heir git.ID) {
+	if s.heirs[o.ID].IsZero() && len(s.heirs) < maxHeirs {
+		s.heirs[o.ID] = heir
+		s.inherited[p.Link.Name()] += o.Length
+	}
 }
 
 // maySeal is false for a repository that must pay nothing for segments. It reads nothing.
@@ -65,7 +84,7 @@ func (j *job) seal(ctx context.Context) error {
 		return nil
 	}
 	defer j.unreserve()
-	s := &sealer{job: j, taken: map[string]int64{}}
+	s := j.newSealer()
 	for {
 		if err := j.Step(ctx, jobs.TaskSeal, s.next); err != nil {
 			return err
@@ -148,6 +167,11 @@ func (s *sealer) next(ctx context.Context, snap *replica.Snapshot) (err error) {
 			s.taken[snap.Packs[i].Link.Name()] += share.Bytes()
 		}
 	}
+	for lost, heir := range d.heirs {
+		if i := slices.Index(d.files, lost.File); i >= wal.LastSealed(d.kept).End {
+			s.noteHeir(snap.Packs[i], lost, heir)
+		}
+	}
 	s.since, s.marks = d.tip.ID, s.marks[strides:]
 	return nil
 }
@@ -220,6 +244,9 @@ type segmentDraft struct {
 	tip      segment.Mark
 	contents segment.Contents
 	full     bool
+	// earlierHeirs is the sealer's, and heirs what this segment adds.
+	earlierHeirs map[git.ID]git.ID
+	heirs        map[pack.Object]git.ID
 }
 
 func (s *sealer) newDraft(ctx context.Context, snap *replica.Snapshot) (*segmentDraft, error) {
@@ -231,6 +258,7 @@ func (s *sealer) newDraft(ctx context.Context, snap *replica.Snapshot) (*segment
 	kept := segments[:1+slices.IndexFunc(segments, func(old wal.Sealed) bool { return old.Tip == s.since })]
 	return &segmentDraft{
 		job: s.job, state: snap.State, files: files, source: s.NewSource(files), claimed: make([]bool, len(files)), kept: kept, contents: segment.Contents{},
+		earlierHeirs: s.heirs,
 	}, nil
 }
 
@@ -255,7 +283,13 @@ func (d *segmentDraft) gather(ctx context.Context, marks []segment.Mark) (count 
 				from = batch[i-1].ID
 			}
 			strides[i] = segment.Contents{}
-			return packer.Missing(ctx, d.source, batch[i].ID, from, sealed, strides[i].Add)
+			return packer.Missing(ctx, d.source, batch[i].ID, from, sealed, func(o pack.Object) {
+				if _, hasHeir := d.earlierHeirs[o.ID]; hasHeir {
+					strides[i].AddAsDelta(o)
+				} else {
+					strides[i].Add(o)
+				}
+			})
 		})
 		if err != nil {
 			return 0, err
@@ -277,7 +311,7 @@ func (d *segmentDraft) gather(ctx context.Context, marks []segment.Mark) (count 
 // isMoved reports whether the i'th pack joins the segment as it is.
 func (d *segmentDraft) isMoved(i int) bool {
 	p := d.state.Packs[i]
-	return p.LargeBlobs && !p.Condemned && !d.claimed[i] && d.contents.HasAllOf(d.files[i])
+	return p.LargeBlobs && !p.Condemned && !d.claimed[i] && d.contents.HasAllOf(d.files[i]) && d.contents[d.files[i]].OrdinaryBytes == 0
 }
 
 // copiedBytes leaves out the last pack of large blobs that it has begun, which more strides will most likely complete.
@@ -320,13 +354,5 @@ func (d *segmentDraft) absorb() error {
 	}
 	end := wal.LastSealed(d.kept).End
 	d.kept = d.kept[:len(d.kept)-count]
-	for _, f := range d.files[wal.LastSealed(d.kept).End:end] {
-		for o, err := range f.All() {
-			if err != nil {
-				return err
-			}
-			d.contents.Add(o)
-		}
-	}
-	return nil
+	return d.contents.AddFiles(d.files[wal.LastSealed(d.kept).End:end])
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/git/segment"
@@ -16,8 +16,8 @@ import (
 const (
 	// A segment's large blobs get a pack of their own if they take a part in partShare of a full segment.
 	partShare = wal.FullSegmentBytes / minLargeBlobPackBytes
-	// A pack is written again without its sealed objects if they take a part in trimShare of it. Fewer are left to collection.
-	trimShare = 8
+	// A full segment has its own bases if they add no more than a part in basesShare to it.
+	basesShare = 4
 )
 
 // publish writes the segment and logs it. Head is the commit of the branch that it was found from.
@@ -51,52 +51,55 @@ func (d *segmentDraft) publish(ctx context.Context, head segment.Mark) error {
 		return err
 	}
 	w.source, w.hurried = d.source, false
-	blobs := d.contents.List(copied, segment.Blobs, segment.LargeBlobs)
+	blobs, lastBytes := d.contents.List(copied, segment.Blobs, segment.LargeBlobs), bytes
 	if largeBytes >= max(d.config.SegmentBytes/partShare, 1) {
-		if err := w.copyListing(d.contents.List(copied, segment.LargeBlobs), nil, largeBytes); err != nil {
+		part, err := w.writeChecked(w.copyOf(d.contents.List(copied, segment.LargeBlobs), largeBytes))
+		if err != nil {
 			return err
 		}
-		w.drafts[0].largeBlobs = true
-		parts = append(parts, w.drafts[0].file)
-		blobs = d.contents.List(copied, segment.Blobs)
+		part.largeBlobs = true
+		w.drafts, parts = append(w.drafts, part), append(parts, part.file)
+		blobs, lastBytes = d.contents.List(copied, segment.Blobs), bytes-largeBytes
 	}
 	commits, trees := d.contents.List(copied, segment.Commits), d.contents.List(copied, segment.Trees)
-	if err := d.writeLast(w, commits.Then(trees).Then(blobs), parts, bytes); err != nil {
+	last, err := d.writeLast(w, commits.Then(trees).Then(blobs), parts, lastBytes)
+	if err != nil {
 		return err
 	}
-	if err := w.addGraphs(); err != nil {
-		return err
-	}
-	last := &w.drafts[len(w.drafts)-1]
-	last.verbatim = unsearchedBytes > (bytes-largeBytes)/reversalShare
+	// What it has had to make again has not been searched either.
+	last.verbatim = unsearchedBytes+max(last.Len()-lastBytes, 0) > (bytes-largeBytes)/reversalShare
 	if err := setCuts(sealing, last.file, commits.Len(), commits.Len()+trees.Len()); err != nil {
+		return err
+	}
+	w.drafts = append(w.drafts, last)
+	if err := w.addGraphs(); err != nil {
 		return err
 	}
 	return d.log(w, seal, sealing, emptied, head)
 }
 
-// writeLast makes the last pack. That of a full segment has the bases of all its deltas, unless those are too large.
-func (d *segmentDraft) writeLast(w *rewriter, objects segment.Listing, parts []*pack.File, bytes int64) error {
-	if d.full {
-		if err := w.copyListing(objects, pack.NewSet(nil, parts...), bytes); !errors.Is(err, rewrite.ErrCostly) {
-			return err
+// writeLast makes the last pack, of some objects that take so many bytes. That of a full segment has the bases of all its deltas, unless those are too large.
+func (d *segmentDraft) writeLast(w *rewriter, objects segment.Listing, parts []*pack.File, bytes int64) (made draft, err error) {
+	write := func(before *pack.Set, maxBytes int64) (draft, error) {
+		job := w.copyOf(objects, bytes)
+		job.Before, job.LosesBases, job.MaxBytes, job.Heirs = before, true, maxBytes, d.earlierHeirs
+		d.heirs = map[pack.Object]git.ID{}
+		job.OnHeir = func(lost pack.Object, heir git.ID) { d.heirs[lost] = heir }
+		return w.writeChecked(job)
+	}
+	if d.full && len(d.kept) > 0 {
+		if made, err = write(pack.NewSet(nil, parts...), bytes+bytes/basesShare); !errors.Is(err, rewrite.ErrCostly) {
+			return made, err
 		}
 	}
-	return w.copyListing(objects, d.sealed().With(parts...), bytes)
+	return write(d.sealed().With(parts...), 0)
 }
 
-// copyListing adds a draft of some objects that take so many bytes. A delta is made whole
-// if neither they nor before have its base. If before is nil, every base is taken to lie in an earlier pack.
-func (w *rewriter) copyListing(objects segment.Listing, before *pack.Set, bytes int64) error {
-	job := rewrite.Job{
-		Forms: objects.All(w.ctx), Count: objects.Len(), Source: w.source, Before: before,
-		Budget: w.config.NewBudget(bytes, rewrite.AmpleWorkBytes), Verbatim: true, LosesBases: before != nil,
+// copyOf returns a job that copies some objects, which take so many bytes. It takes every base to lie in an earlier pack.
+func (w *rewriter) copyOf(objects segment.Listing, bytes int64) rewrite.Job {
+	return rewrite.Job{
+		Forms: objects.All(w.ctx), Count: objects.Len(), Source: w.source, Budget: w.config.NewBudget(bytes, rewrite.AmpleWorkBytes), Verbatim: true,
 	}
-	made, err := w.writeChecked(job)
-	if err == nil {
-		w.drafts = append(w.drafts, made)
-	}
-	return err
 }
 
 // setCuts is given how many of the pack's objects are commits, and how many are commits or trees.
@@ -119,7 +122,6 @@ func (d *segmentDraft) log(w *rewriter, seal *wal.Seal, sealing *wal.Sealing, em
 	for _, made := range w.drafts {
 		w.outputs = append(w.outputs, &wal.Pack{Repacked: true, LargeBlobs: made.largeBlobs, Verbatim: made.verbatim})
 	}
-	moved := slices.Clip(sealing.Parts)
 	defer func() { w.Replica.Withdraw(w.intended) }()
 	return w.UntilNotStale(w.ctx, d.state, func(ctx context.Context, s *wal.State) (wal.Code, error) {
 		if wanted, err := d.isStillWanted(ctx, s, head); err != nil || !wanted {
@@ -129,11 +131,8 @@ func (d *segmentDraft) log(w *rewriter, seal *wal.Seal, sealing *wal.Sealing, em
 		if code, err := w.upload(ctx, s, &e); err != nil || code != wal.Accepted {
 			return code, err
 		}
-		sealing.Parts = moved
-		for _, part := range w.outputs[:len(w.outputs)-1] {
-			sealing.Parts = append(sealing.Parts, part.Content())
-		}
-		w.outputs[len(w.outputs)-1].Sealing = sealing
+		last := len(w.outputs) - 1
+		w.outputs[last].Sealing = withParts(*sealing, w.outputs[:last])
 		seal.Outputs = w.outputs
 		seal.Emptied = wal.PackNames(slices.DeleteFunc(slices.Clone(emptied), func(p *wal.Pack) bool { return p.Condemned || !isListed(s, p) }))
 		return w.Submit(ctx, s, e)
@@ -158,60 +157,4 @@ func (d *segmentDraft) isStillWanted(ctx context.Context, s *wal.State, head seg
 		return err
 	})
 	return wanted, err
-}
-
-// trim replaces one pack, from which the segments have taken much, by the rest of it. It reports whether there was one.
-// While more segments are to come, it leaves the packs that they may empty.
-func (s *sealer) trim(ctx context.Context, snap *replica.Snapshot) (trimmed bool, _ error) {
-	files, err := snap.Files(ctx, snap.Packs)
-	if err != nil {
-		return false, err
-	}
-	source, start, end := s.NewSource(files), snap.SealedPacks(), len(files)
-	if len(s.marks) > 0 {
-		next, err := source.Oldest(s.marks[0].ID)
-		if err != nil {
-			return false, err
-		}
-		for end = slices.Index(files, next.File); end > start && snap.Packs[end-1].LargeBlobs; {
-			end--
-		}
-	}
-	plan := func(taken []bool) []*repack {
-		for i := start; i < end; i++ {
-			p := snap.Packs[i]
-			isFree := !p.Loose() && !p.Condemned && !taken[i] && !isLent(snap.State, p)
-			if s.taken[p.Link.Name()]*trimShare >= p.Link.Size && isFree {
-				return []*repack{{inputs: snap.Packs[i : i+1]}}
-			}
-		}
-		return nil
-	}
-	err = s.withClaim(snap.State, plan, func(r []*repack) error {
-		p := r[0].inputs[0]
-		f := files[slices.Index(snap.Packs, p)]
-		rest, err := segment.Without(f, pack.NewSet(nil, files[:start]...), func() error { return cost.Check(ctx) })
-		if err != nil {
-			return err
-		}
-		w := copierOf(ctx, s.job, snap.State, r[0], []*pack.File{f})
-		defer w.close()
-		if err := w.awaitRoom(p.Link.Size); err != nil {
-			return err
-		}
-		w.source, w.hurried = source, !f.HasGraph()
-		if rest.Len() > 0 {
-			if err := w.copyListing(rest, nil, p.Link.Size); err != nil {
-				return err
-			}
-			w.drafts[0].largeBlobs, w.drafts[0].verbatim, w.drafts[0].reversed = p.LargeBlobs, p.Verbatim || !p.Repacked, p.Reversed
-		}
-		if err := w.logRepack(); err != nil {
-			return err
-		}
-		delete(s.taken, p.Link.Name())
-		trimmed = true
-		return nil
-	})
-	return trimmed, err
 }

@@ -15,8 +15,12 @@ import (
 // A seal only copies, since clones wait for it. A real history that came in slices is then half as large again as it need be,
 // and each clone would pay for that. So once the pushes have stopped, each segment that is large enough is searched for deltas, once.
 
-// searchedShare is the least part of a full segment that is worth a search.
-const searchedShare = 32
+const (
+	// searchedShare is the least part of a full segment that is worth a search.
+	searchedShare = 32
+	// A search may add a part in searchSlackShare, for the newest versions to be whole.
+	searchSlackShare = 8
+)
 
 // planSegmentSearches returns a repack of the last pack of each segment that is due one.
 func (e *env) planSegmentSearches(s *wal.State) (searches []*repack) {
@@ -42,12 +46,14 @@ func (e *env) fewSegmentSearches(s *wal.State) []*repack {
 }
 
 // searchSegment replaces the last pack of a segment by one with the same objects, so its record holds but for the offsets.
+// If a search is too costly or makes it larger, it only copies, so that none is tried again.
 func (m merger) searchSegment(ctx context.Context, snap *replica.Snapshot, r *repack, s wal.Sealed) error {
 	files, err := snap.Files(ctx, snap.Packs[:s.End])
 	if err != nil {
 		return err
 	}
-	own, bytes := files[s.End-1:], r.inputs[0].Link.Size
+	first, bytes := s.End-1, r.inputs[0].Link.Size
+	own := files[first:]
 	w := copierOf(ctx, m.job, snap.State, r, own)
 	defer w.close()
 	if err := w.awaitRoom(bytes); err != nil {
@@ -55,16 +61,23 @@ func (m merger) searchSegment(ctx context.Context, snap *replica.Snapshot, r *re
 	}
 	w.source, w.hurried = m.NewSource(files), false
 	m.Progressf("Searching a segment of %d objects for deltas", own[0].Len())
-	job := rewrite.Job{Source: w.source, Before: pack.NewSet(nil, files[:s.End-1]...), Tip: s.Tip, Budget: m.config.NewBudget(bytes, rewrite.AmpleWorkBytes)}
-	job.Forms, job.Count = rewrite.All(own)
-	if s.Full || s.Start == 0 { // It has a whole version of each of its files in any case.
-		job.Before = pack.NewSet(nil, files[s.Start:s.End-1]...)
-		job.Reverse = true
+	write := func(job rewrite.Job) (draft, error) {
+		job.Forms, job.Count = rewrite.All(own)
+		job.Source, job.Tip, job.Budget = w.source, s.Tip, m.config.NewBudget(bytes, rewrite.AmpleWorkBytes)
+		made, err := w.writeChecked(job)
+		made.reversed = job.Reverse
+		return made, err
 	}
-	made, err := w.writeChecked(job)
-	made.reversed = job.Reverse
-	if errors.Is(err, rewrite.ErrCostly) { // The copy is not tried again.
-		made, err = w.writeChecked(rewrite.Job{Forms: job.Forms, Count: job.Count, Source: w.source, Budget: m.config.NewBudget(bytes, rewrite.AmpleWorkBytes), Verbatim: true})
+	maxBytes := bytes + bytes/searchSlackShare
+	made, err := draft{}, rewrite.ErrCostly
+	if s.Full || s.Start == 0 { // It mostly has a whole version of each of its files in any case.
+		made, err = write(rewrite.Job{Before: pack.NewSet(nil, files[s.Start:first]...), Reverse: true, MaxBytes: maxBytes})
+	}
+	if errors.Is(err, rewrite.ErrCostly) && s.Start > 0 {
+		made, err = write(rewrite.Job{Before: pack.NewSet(nil, files[:first]...), MaxBytes: maxBytes})
+	}
+	if errors.Is(err, rewrite.ErrCostly) {
+		made, err = write(rewrite.Job{Verbatim: true})
 	}
 	if err != nil {
 		return err

@@ -60,6 +60,8 @@ type env struct {
 	stagedPackBytes int64
 	// limits are the usual ones, except in tests.
 	limits thresholds
+	// costlySeals has, by repository, when a seal lately used up its budget.
+	costlySeals sync.Map
 	// largeFold is the turn of the one fold that may hold large bodies. Nobody waits for it.
 	largeFold sync.Mutex
 }

@@ -11,7 +11,7 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// Each pack has a version of one file, as a delta on the version in the pack before. Every third version is garbage.
+// Each pack has a version of one file, as a delta on the version in the pack before. Every third version is garbage, so only the first that stays has to be whole.
 func TestPacksThatAreStagedSideBySideKeepTheirDeltasOnEachOther(t *testing.T) {
 	t.Parallel()
 	inWorld(t, func(w *world) {
@@ -45,7 +45,7 @@ func TestPacksThatAreStagedSideBySideKeepTheirDeltasOnEachOther(t *testing.T) {
 			}
 			for i, id := range versions {
 				o, stored, err := snap.Objects(w.Context()).First(id)
-				if err != nil || stored != (i%3 > 0) || (o.Depth > 0) != (i%3 == 2) {
+				if err != nil || stored != (i%3 > 0) || (o.Depth > 0) != (stored && i > 1) {
 					t.Errorf("version %d is stored: %t, at depth %d; %v", i, stored, o.Depth, err)
 				}
 			}

@@ -27,7 +27,7 @@ func (s *server) forkAsFormat4(name wal.Repo) *server {
 	must(bucket.Write(s.Context(), s.bucket, s.repo.HoldKey(hold.Holder), hold.Encode()))
 	fork.log(wal.Entry{Fork: &wal.Fork{
 		ObjectHash: hashtest.Hash,
-		Ancestors:  parent.Lineage(), Packs: parent.PacksToFork(), Tables: parent.Tables, Version: parent.Version(parent.Position),
+		Ancestors:  parent.Lineage(), Packs: parent.PacksToFork(wal.NewestFormat), Tables: parent.Tables, Version: parent.Version(parent.Position),
 		RefCount: parent.RefStats.Count, BranchesAndTags: parent.RefStats.BranchesAndTags, DefaultBranch: parent.DefaultBranch,
 	}})
 	return fork

@@ -129,7 +129,7 @@ func (s *Service) visitHere(ctx context.Context, v visit) (*Report, error) {
 		return nil, nil // Someone's gc does all that it would.
 	}
 	if err == nil {
-		err = j.onBudget(ctx, inv.Keys, plan.sweep)
+		err = cmp.Or(j.onBudget(ctx, inv.Keys, plan.sweep), j.untidy)
 	}
 	if err != nil {
 		return nil, err

@@ -62,7 +62,7 @@ func (r *run) do(ctx context.Context) error {
 		if u.needsNoSegments() {
 			return nil // It must not wait for a slot behind a large import.
 		}
-		return queued(jobs.TaskSeal, func(ctx context.Context, j routine) error { return j.seal(ctx) })
+		return queued(jobs.TaskSeal, func(ctx context.Context, j routine) error { return j.sealUnlessCostly(ctx) })
 	case jobCollect:
 		return queued(jobs.TaskCollect, r.collect)
 	case jobGraph:

@@ -239,7 +239,7 @@ func gc(ctx context.Context, j *job) error {
 	if err != nil {
 		return err
 	}
-	return plan.sweep(ctx)
+	return errors.Join(plan.sweep(ctx), j.untidy)
 }
 
 func (s *server) stores(id git.ID) (found bool) {
