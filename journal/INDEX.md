@@ -305,6 +305,7 @@
 1. [A mirror missed another user in Git's cookie file](bugs/fixed/mirror-misses-another-cookie.md)
 1. [A mirror missed other credentials that came from askpass, or from one of two headers](bugs/fixed/mirror-misses-changed-credentials.md)
 1. [A header in Git's configuration replaced `--other-token`](bugs/fixed/mirror-reads-with-another-token.md)
+1. [A move from format 8 changed what an expiry matched, and branches were deleted early](bugs/fixed/moved-expiry-deletes-branches-early.md)
 1. [Servers went on acknowledging pushes into a folder bucket that had been moved aside](bugs/fixed/moved-folder-loses-pushes.md)
 1. [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bugs/fixed/namesakes-hold-hides-a-copy.md)
 1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/fixed/nested-rules-pass-when-lfsconfig-ends.md)
@@ -376,6 +377,7 @@
 1. [Ceph loses an object whose upload is aborted as it completes](bugs/fixed/upload-aborted-as-it-completes.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [Git with another User-Agent had no position, and its late push applied](bugs/fixed/user-agent-loses-position.md)
+1. [A forced mirror that waited out an outage undid a cut-over](bugs/fixed/waiting-forced-mirror-undoes-a-cut-over.md)
 1. [The documented way from an older bucket lost settings and LFS objects](bugs/fixed/way-across-formats.md)
 1. [A fork joined a pin again under a membership that it had withdrawn](bugs/fixed/withdrawn-membership-used-again.md)
 1. [A write that lands a second time, between two restores, can leave the log without its file](bugs/fixed/write-that-lands-twice.md) (outside the model)

@@ -101,10 +101,11 @@ func (c *mirrorCommand) Validate() error {
 }
 
 func (c *mirrorCommand) Run(ctx context.Context) error {
-	return outlastIf(ctx, c.Follow > 0, c.run)
+	firstSeen := new(admin.Sighting)
+	return outlastIf(ctx, c.Follow > 0, func(ctx context.Context) error { return c.run(ctx, firstSeen) })
 }
 
-func (c *mirrorCommand) run(ctx context.Context) error {
+func (c *mirrorCommand) run(ctx context.Context, firstSeen *admin.Sighting) error {
 	c.onlyReads = c.ListDropped
 	return c.with(ctx, func(r *admin.Remote) (err error) {
 		o := admin.MirrorOptions{
@@ -123,6 +124,7 @@ func (c *mirrorCommand) run(ctx context.Context) error {
 		if c.isAboutDropped() {
 			return c.runDropped(ctx, r, o.Repo)
 		}
+		o.FirstSeen = firstSeen
 		m, err := r.Mirror(o)
 		if err != nil {
 			return err

@@ -23,9 +23,13 @@ const bansKey = "kedge.banned"
 func (r *Remote) name(ctx context.Context, repo wal.Repo) (_ api.Name, told bool, _ error) {
 	name, err := client.Call[api.Name](ctx, &r.Client, http.MethodGet, "repos/"+string(repo)+"/name", nil, nil)
 	if isNotFound(err) {
-		return api.Name{}, !strings.Contains(err.Error(), "no route for"), nil
+		return api.Name{}, !isNoRoute(err), nil
 	}
 	return name, true, err
+}
+
+func isNoRoute(err error) bool {
+	return isNotFound(err) && strings.Contains(err.Error(), "no route for")
 }
 
 // notBanned returns those of some objects that a repository would still take.

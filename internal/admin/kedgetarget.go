@@ -60,8 +60,8 @@ func (k *kedgeTarget) describe(ctx context.Context) (err error) {
 		return err
 	}
 	k.exists = err == nil
-	if k.firstSeen == nil {
-		k.firstSeen = new(k.described)
+	if k.firstSeen.repo == nil {
+		k.firstSeen.repo = new(k.described)
 	}
 	k.ended = nil
 	if k.isActive() {

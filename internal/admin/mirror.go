@@ -40,6 +40,9 @@ type MirrorOptions struct {
 	Only, Except []string
 	// SkipUnknownBans lets a cut-over go ahead though Other cannot tell all its bans.
 	SkipUnknownBans bool
+	// FirstSeen, unless nil, is shared by all the mirrors that one command makes of a repository, as it begins again in an outage.
+	// Its consent then counts only for the repository that the first of them found.
+	FirstSeen *Sighting
 	// Silence, unless zero, replaces the time for which a host may at first leave a request unanswered.
 	Silence time.Duration
 	// These are as for an import.
@@ -105,8 +108,8 @@ type Mirror struct {
 	// caughtUp is when the last pass began that ended well.
 	caughtUp time.Time
 	done     Mirrored
-	// firstSeen is Kedge's repository as the present pass or cut-over first found it.
-	firstSeen *api.Repo
+	// firstSeen is that of the options, or else of the present pass or cut-over.
+	firstSeen *Sighting
 	// refusals counts the pushes that were refused in a row, and cacheChecked says that the cache was not their cause.
 	refusals     int
 	cacheChecked bool
@@ -146,7 +149,7 @@ func (r *Remote) Mirror(o MirrorOptions) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{MirrorOptions: o, memory: new(memory), owned: *owned, cache: newMirrorCache(o, other.shown), caughtUp: time.Now()}
+	m := &Mirror{MirrorOptions: o, memory: new(memory), firstSeen: new(Sighting), owned: *owned, cache: newMirrorCache(o, other.shown), caughtUp: time.Now()}
 	made := m.caughtUp
 	m.watchdog = &watchdog{first: o.Silence}
 	m.bans = new(sourceBans)
@@ -213,20 +216,22 @@ func isProtected(refusal string) bool {
 func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Context) error) (Mirrored, error) {
 	m.done = Mirrored{Repo: m.Repo}
 	m.sender.done = Imported{}
-	m.firstSeen = nil
+	m.firstSeen = cmp.Or(m.FirstSeen, new(Sighting))
 	began := time.Now()
-	if m.Other != nil && !m.Push && !m.ofMany {
-		if err := m.sender.remote.carrySuspension(ctx, m.from.kedge, m.Repo, m.Progress); err != nil {
-			return m.done, err
-		}
-	}
 	err := retry(ctx, m.Progress, func() int { return m.sender.done.Pushes + m.done.LFSObjects }, func(ctx context.Context) error {
-		if k, toKedge := m.to.(*kedgeTarget); toKedge && force && m.firstSeen == nil { // A cut-over may hold the cache.
+		if k, toKedge := m.to.(*kedgeTarget); toKedge && force && m.firstSeen.repo == nil { // A cut-over may hold the cache.
 			if err := k.describe(ctx); err != nil {
 				return err
 			}
 		}
-		return m.inCache(ctx, attempt)
+		return m.inCache(ctx, func(ctx context.Context) error {
+			if m.Other != nil && !m.Push && !m.ofMany {
+				if err := m.sender.remote.carrySuspension(ctx, m.from.kedge, m.Repo, m.Progress); err != nil {
+					return err
+				}
+			}
+			return attempt(ctx)
+		})
 	})
 	if held, ok := errors.AsType[*hold](err); ok && m.claimed && !m.finishing {
 		m.done.Held = held.Error()

@@ -24,13 +24,16 @@ func (k *kedgeTarget) whyNotForce() string {
 		return "it may have taken pushes here; mirror it by its name"
 	case k.isThis(present) && present.State == wal.MirrorChecking:
 		return ""
-	case !isAsItWas(k.described, *k.firstSeen):
+	case !isAsItWas(k.described, *k.firstSeen.repo):
 		return "the repository here was changed after the command began"
 	case k.finishing && (present != nil || len(k.ended) > 0): // This may be the same job, run again. A new mirror erases the record of a cut-over.
 		return "this name may have been cut over already; leave out --finish"
 	}
 	return ""
 }
+
+// A Sighting is Kedge's repository as it was first found. The zero value has found none.
+type Sighting struct{ repo *api.Repo }
 
 func isAsItWas(now, then api.Repo) bool {
 	return now.ID == then.ID && now.Settings.Revision == then.Settings.Revision

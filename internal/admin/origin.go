@@ -75,10 +75,35 @@ func (o *origin) list(ctx context.Context) error {
 
 func (o *origin) describe(ctx context.Context) (api.Repo, error) {
 	described, err := o.kedge.Describe(ctx, string(o.repo))
+	if err == nil {
+		err = o.spellExpiries(ctx, &described)
+	}
 	if err != nil {
 		return described, fmt.Errorf("read %s: %w", o.shown, err)
 	}
 	return described, nil
+}
+
+// spellExpiries adds a star to the prefixes of a release before format 9. They match the start of any name, and here would match whole names.
+func (o *origin) spellExpiries(ctx context.Context, described *api.Repo) error {
+	isAmbiguous := func(e api.Expiry) bool { return auth.ParseView(e.Prefix).Name != "" }
+	if described.ObjectFormat != nil || !slices.ContainsFunc(described.Settings.Expiries, isAmbiguous) {
+		return nil
+	}
+	if described.Refs == 0 { // A later release tells no hash either, until the first push. But it has this route, whether or not the token may use it.
+		_, err := client.Call[struct{}](ctx, &o.kedge.Client, http.MethodGet, "repos/"+string(o.repo)+"/dropped", nil, nil)
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == http.StatusForbidden {
+			return nil
+		} else if !isNoRoute(err) {
+			return err
+		}
+	}
+	for i, e := range described.Settings.Expiries {
+		if isAmbiguous(e) {
+			described.Settings.Expiries[i].Prefix += "*"
+		}
+	}
+	return nil
 }
 
 func (o *origin) listRefs(ctx context.Context) error {
