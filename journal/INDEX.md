@@ -204,6 +204,7 @@
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
+1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
@@ -310,6 +311,7 @@
 1. [The hold of a namesake hid a good copy, and an undeleted repository was swept away](bugs/fixed/namesakes-hold-hides-a-copy.md)
 1. [A change that ends `.lfsconfig` needs no LFS objects, if the rules are in a subfolder](bugs/fixed/nested-rules-pass-when-lfsconfig-ends.md)
 1. [A Kedge token in `.netrc` ended a mirror's look for hidden refs](bugs/fixed/netrc-token-ends-the-look-for-hidden-refs.md)
+1. [A new webhook for an owner missed its first events](bugs/fixed/new-owner-hook-misses-events.md)
 1. [An older copy could be copied over the backup](bugs/fixed/older-copy-overwrites-the-backup.md)
 1. [An older index rolled the backup back](bugs/fixed/older-index-rolls-the-backup-back.md)
 1. [A server whose address for the bucket led to an empty store went on working](bugs/fixed/one-server-on-another-store.md)
@@ -317,6 +319,7 @@
 1. [After one 503, a follower deleted hidden refs for ten minutes](bugs/fixed/outage-ends-the-look-for-hidden-refs.md)
 1. [`--own-connections` behind a proxy that pools them lets a late push apply](bugs/fixed/own-connections-behind-a-pool.md) (outside the model)
 1. [A collection deleted an undeleted repository's LFS objects once its pin on itself was gone](bugs/fixed/own-lfs-rests-on-a-pin.md)
+1. [Deleting an owner dropped its webhooks' last events](bugs/fixed/owners-deletion-drops-its-last-events.md)
 1. [A push was acknowledged without an LFS object, if an earlier push had brought its pointer](bugs/fixed/pointer-tracked-later.md)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/fixed/prune-through-the-active-view.md)
 1. [Below level 7, a purge of an erased name reaches strangers](bugs/fixed/purge-of-an-erased-name-reaches-strangers.md)
@@ -374,6 +377,7 @@
 1. [After a rename, collection took history that was inside its window](bugs/fixed/undeleted-history-expires-early.md)
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/fixed/unread-request.md)
 1. [A position that nobody could have seen let a repository be deleted](bugs/fixed/unseen-position-passes.md)
+1. [In an upgrade, an old server erased a deleted repository after one window](bugs/fixed/upgrade-erases-a-deleted-repository.md)
 1. [Ceph loses an object whose upload is aborted as it completes](bugs/fixed/upload-aborted-as-it-completes.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [Git with another User-Agent had no position, and its late push applied](bugs/fixed/user-agent-loses-position.md)

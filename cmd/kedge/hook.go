@@ -57,7 +57,7 @@ func (c *addHookCommand) Run(ctx context.Context) error {
 			return err
 		}
 		made.Repos = c.Repos
-		sayUnheard(made.Unheard, "may leave it out of the changes that they take")
+		sayUnheard(made.Unheard, "may leave it out of the changes that they take") // A server of format 9 does not wait for them.
 		return c.print(made, "Added hook %s, whose secret is %s", made.ID, made.Secret)
 	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -128,7 +129,7 @@ func (incompleteRepos) ExitCode() int { return incomplete{}.ExitCode() }
 type deleteOwnerCommand struct{ ownerFlags }
 
 func (*deleteOwnerCommand) Help() string {
-	return `It also deletes the webhooks of OWNER/*, and the owner stays suspended. Other owners' forks stay. If it is cut short, run it again. It prints each name, which kedge repo undelete takes for seven times the retention window. Example:
+	return `It also deletes the webhooks of OWNER/*, once they have had their last events. The status is 3 if one is kept for those. The owner stays suspended. Other owners' forks stay. If it is cut short, run it again. It prints each name, which kedge repo undelete takes for seven times the retention window. Example:
 
     kedge owner delete globex`
 }
@@ -139,6 +140,20 @@ func (c *deleteOwnerCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if len(done.HooksKept) > 0 {
+			return cmp.Or(c.print(done, "Deleted %d repositories of %s, which has none left", done.Repositories, done.Owner), error(hooksKept(done.HooksKept)))
+		}
 		return c.print(done, "Deleted %d repositories and %d webhooks of %s, which has none left", done.Repositories, done.Hooks, done.Owner)
 	})
 }
+
+// hooksKept has the ids of those that have events left.
+type hooksKept []string
+
+func (ids hooksKept) Error() string {
+	return "these webhooks have yet to take their last events, and are kept: " + strings.Join(ids, ", ") +
+		". Run this again later, or give the events up with kedge hook delete"
+}
+
+// ExitCode is that of an export that is incomplete.
+func (hooksKept) ExitCode() int { return incomplete{}.ExitCode() }

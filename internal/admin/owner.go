@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/api"
 )
@@ -20,6 +23,10 @@ const (
 	maxDeletionsAtOnce = 32
 	// maxNamedFailures bounds those that the last error repeats.
 	maxNamedFailures = 10
+	// A webhook has maxDeliveryWait to take its last events. Meanwhile the server is asked after pauses that double.
+	maxDeliveryWait    = 20 * time.Second
+	firstDeliveryPause = 100 * time.Millisecond
+	maxDeliveryPause   = 2 * time.Second
 )
 
 // ErrNotSuspended keeps a mistyped owner from being deleted, and a tenant from making repositories meanwhile.
@@ -95,6 +102,8 @@ type DeletedOwner struct {
 	Owner        string `json:"owner"`
 	Repositories int    `json:"repositories"`
 	Hooks        int    `json:"hooks"`
+	// HooksKept has the ids of the webhooks that still have events to be delivered.
+	HooksKept []string `json:"hooks_kept,omitempty"`
 }
 
 // DeleteOwner deletes a suspended owner's repositories, and then the webhooks that would tell of a later tenant's.
@@ -140,15 +149,40 @@ func (r *Remote) DeleteOwner(ctx context.Context, owner string, progress func(st
 	return done, err
 }
 
+// deleteOnceDelivered deletes a shared hook once it has had its last events. It returns false if that takes too long.
+func (r *Remote) deleteOnceDelivered(ctx context.Context, id string, progress func(string)) (bool, error) {
+	said, deadline := "", time.Now().Add(maxDeliveryWait)
+	for pause := firstDeliveryPause; ; pause = min(2*pause, maxDeliveryPause) {
+		_, err := client.Call[api.SharedHook](ctx, (*client.Client)(&r.Client), http.MethodDelete, "hooks/"+id, url.Values{"if_delivered": {"true"}}, nil)
+		refusal, refused := errors.AsType[*api.Error](err)
+		switch {
+		case !refused || refusal.Refusal().Status != http.StatusConflict:
+			return err == nil, err
+		case time.Now().After(deadline):
+			return false, nil
+		case said == "":
+			said = refusal.Refusal().Message
+			progress("Waiting for the webhook " + id + ", since " + said)
+		}
+		if !clock.Sleep(ctx, pause) {
+			return false, ctx.Err()
+		}
+	}
+}
+
 func (r *Remote) deleteSharedHooks(ctx context.Context, done *DeletedOwner, progress func(string)) error {
 	k := (*client.Client)(&r.Client)
 	listed, err := client.Call[api.SharedHooks](ctx, k, http.MethodGet, "hooks", nil, nil)
+	done.HooksKept = nil
 	for _, hook := range listed.Hooks {
 		if hook.Repos != done.Owner+"/*" {
 			continue
 		}
-		if _, err := client.Call[api.SharedHook](ctx, k, http.MethodDelete, "hooks/"+hook.ID, nil, nil); err != nil {
+		if deleted, err := r.deleteOnceDelivered(ctx, hook.ID, progress); err != nil {
 			return err
+		} else if !deleted {
+			done.HooksKept = append(done.HooksKept, hook.ID)
+			continue
 		}
 		done.Hooks++
 		progress("The webhook " + hook.ID + " is deleted")

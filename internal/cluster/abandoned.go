@@ -43,9 +43,9 @@ func (d *directory) abandoned(ctx context.Context, old []bucket.Info) (keys []st
 	}
 	_ = checks.Wait() // The next listing tries again.
 	d.silences = silences
-	for key, s := range silences {
-		if s.isOver {
-			keys = append(keys, key)
+	for _, info := range old {
+		if silences[info.Key].isOver {
+			keys = append(keys, info.Key)
 		}
 	}
 	return keys

@@ -18,6 +18,7 @@ import (
 
 	"kedge.dev/kedge/client"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -143,6 +144,14 @@ func TestRevocationIsConfirmedOnceAVanishedServerIsCalledStopped(t *testing.T) {
 		t.Fatal(err)
 	}
 	testcluster.Eventually(t, "the revocation to be confirmed", func() bool { return k.Revoke(t.Context(), text) == nil })
+}
+
+func TestRevocationIsConfirmedSoonAfterACrash(t *testing.T) {
+	c := start(t, config{})
+	c.Servers[0].Kill()
+	c.Servers[0].Start()
+	_, err := c.Kedge(asOperator(c, "token", "revoke", c.Mint(auth.Grant{Repos: []string{"acme/web"}}))...)
+	knownbug.ShowsAs(t, "crash-leaves-revocations-unconfirmed", err, "may still apply")
 }
 
 var offboardings = map[string][]string{"revoked": {"token", "revoke", "--subject", "ann", "--clock-ahead", "0s"}, "suspended": {"owner", "suspend", "acme"}}
@@ -294,7 +303,7 @@ func TestOwnersExportAndDeletionGoOnAfterACrash(t *testing.T) {
 	refuses(t, c, "name a new folder", "owner", "export", "acme2", dir)
 
 	for _, repos := range []string{"acme/*", "acme2/*"} {
-		administer(t, c, "hook", "add", repos, s.URL+"/healthz")
+		administer(t, c, "hook", "add", repos, newInbox(t).URL)
 	}
 	crash(" is deleted", "owner", "delete", "acme")
 	checkSays(t, administer(t, c, "owner", "delete", "acme"), "and 1 webhooks")

@@ -40,6 +40,12 @@ func (c collector) heedingAnswers(ctx context.Context) (collector, error) {
 			continue
 		}
 		began, written, ofAnswer := c.Repo.ParseAnswerMark(o.Key)
+		if isDeletions, isSpent := c.judgeDeletionMark(o.Key, began); isDeletions {
+			if isSpent {
+				lapsed = append(lapsed, o.Key)
+			}
+			continue
+		}
 		if !ofAnswer {
 			list, _, err := c.config.Bucket.Get(ctx, o.Key, bucket.Absent)
 			if errors.Is(err, bucket.ErrNotFound) {

@@ -39,7 +39,9 @@ type collector struct {
 }
 
 // horizon returns the position up to which nothing need be retained for readers.
-func (c collector) horizon(s *wal.State) wal.Position { return max(history.Oldest(s), c.unread(s)) }
+func (c collector) horizon(s *wal.State) wal.Position {
+	return max(history.Oldest(s), c.sparingDeletion(s, c.unread(s)))
+}
 
 // expireAt condemns packs, and ends retention at a horizon. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
 func (c collector) expireAt(ctx context.Context, snap *replica.Snapshot, packs []*wal.Pack, horizon wal.Position) error {

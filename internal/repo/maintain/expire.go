@@ -24,7 +24,7 @@ const (
 
 // expire gives up what has had its time, other than objects.
 func (c collector) expire(ctx context.Context) error {
-	return errors.Join(c.LogEntry(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx), c.Step(ctx, jobs.TaskExpire, c.forgetDeleted),
+	return errors.Join(c.Step(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx), c.Step(ctx, jobs.TaskExpire, c.forgetDeleted),
 		c.endPartingHooks(ctx), c.Forks.Guard(ctx, c.Repo), c.LogEntry(ctx, jobs.TaskExpire, c.revokeAbandoned))
 }
 

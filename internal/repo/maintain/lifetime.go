@@ -26,12 +26,16 @@ const (
 )
 
 // endLifetime deletes a fork that has had its time, as its administrator might. That is no mistake, so its name is free.
-func (c collector) endLifetime(s *wal.State) *wal.Entry {
+func (c collector) endLifetime(ctx context.Context, snap *replica.Snapshot) error {
+	s := snap.State
 	isOver := s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0 && max(s.Born, s.Descent.LifetimeFrom) <= c.olderThan(s, s.Lifetime())
 	if !isOver || !s.Log.RoomForDeletion() || !s.RoomForPartingHooks() {
 		return nil
 	}
-	return &wal.Entry{Delete: &wal.Delete{FreesName: c.Replica.Format() >= wal.Format9}}
+	if err := c.beforeDeletion(ctx); err != nil {
+		return err
+	}
+	return c.Propose(ctx, s, wal.Entry{Delete: &wal.Delete{FreesName: c.Replica.Format() >= wal.Format9}})
 }
 
 // ExpireForks deletes, in the background, the forks whose lifetimes have passed, whenever ours says that it is this server's turn.

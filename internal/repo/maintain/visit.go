@@ -182,7 +182,7 @@ func (j *job) expireNow(ctx context.Context) error {
 		return err
 	}
 	c := collector{job: j, now: j.clock.Now()}
-	return errors.Join(c.LogEntry(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx))
+	return errors.Join(c.Step(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx))
 }
 
 // onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing.

@@ -27,6 +27,9 @@ func deleteRepo(x *exchange) error {
 	if err := x.Maintain.AwaitRoom(x.ctx, x.caller); err != nil {
 		return err
 	}
+	if err := x.Maintain.BeforeDeletion(x.ctx, x.caller.Repo()); err != nil {
+		return err
+	}
 	since, _ := x.position("since") // bind has checked it.
 	attempts, began := 0, time.Now()
 	// A try that is overtaken takes a position too. Without a random pause, two deletions would overtake each other in turn.

@@ -62,6 +62,7 @@ var valueChecks = map[string]*valueCheck{
 	"purged":          &boolean,
 	"partial":         &boolean,
 	"by_owner":        &boolean,
+	"if_delivered":    &boolean,
 	"limit":           &positive,
 	"again":           &positive,
 	"at":              &positive,

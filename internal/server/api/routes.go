@@ -94,7 +94,7 @@ var routes = []route{
 	{"DELETE", repoPath + "/hooks/{id}", admin, deleteHook, ""},
 	{"GET", "hooks", anyToken, listSharedHooks, ""},
 	{"POST", "hooks", anyToken, createSharedHook, "since"},
-	{"DELETE", "hooks/{id}", anyToken, deleteSharedHook, ""},
+	{"DELETE", "hooks/{id}", anyToken, deleteSharedHook, "if_delivered"},
 
 	{"POST", "tokens", anyToken, mintToken, ""},
 	{"GET", "tokens/self", anyToken, describeToken, ""},

@@ -3,13 +3,19 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/clock"
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/hangup"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/server/revocation"
+	"kedge.dev/kedge/internal/server/webhook"
 )
 
 // A NewSharedHook asks for the events of many repositories.
@@ -27,7 +33,7 @@ type SharedHook struct {
 	Ref   string `json:"ref,omitempty"`
 	// Secret is shown only when it is made.
 	Secret string `json:"secret,omitempty"`
-	// Unheard counts the servers that did not confirm a change.
+	// Unheard counts the servers that did not confirm a deletion.
 	Unheard int `json:"unheard,omitempty"`
 }
 
@@ -78,6 +84,14 @@ func share(x *exchange, since wal.Position, change wal.ShareHook, status int, an
 		return refusal(verdict)
 	case verdict.Code != wal.Accepted:
 		return refusal(wal.Verdict{Code: verdict.Code})
+	}
+	if change.Add != nil && answer.Unheard > 0 {
+		// Until its list is that old, a server that did not hear logs events without the hook.
+		cost.Of(x.ctx).Pause()
+		if !clock.Sleep(x.ctx, revocation.MaxAge) {
+			return replica.Unknown(x.ctx.Err())
+		}
+		answer.Unheard = 0
 	}
 	return x.reply(status, answer)
 }
@@ -133,6 +147,18 @@ func listSharedHooks(x *exchange) error {
 	return x.reply(http.StatusOK, SharedHooks{position, own})
 }
 
+func checkDelivered(x *exchange, h SharedHook) error {
+	if err := x.Gate.Visit(x.ctx, x.grant, strings.TrimSuffix(h.Repos, "/*")); err != nil {
+		return err
+	}
+	cost.Of(x.ctx).Pause()
+	err := webhook.CheckDelivered(cost.With(x.ctx, cost.Free{}), x.Bucket, x.Gate.Replicas, h.Repos, h.ID)
+	if _, isBehind := errors.AsType[webhook.Undelivered](err); isBehind {
+		return problem(http.StatusConflict, "%v", err)
+	}
+	return err
+}
+
 func deleteSharedHook(x *exchange) error {
 	own, err := ownSharedHooks(x)
 	if err != nil {
@@ -141,6 +167,11 @@ func deleteSharedHook(x *exchange) error {
 	i := slices.IndexFunc(own, func(h SharedHook) bool { return h.ID == x.r.PathValue("id") })
 	if i < 0 {
 		return problem(http.StatusNotFound, "hook not found")
+	}
+	if x.flag("if_delivered") {
+		if err := checkDelivered(x, own[i]); err != nil {
+			return err
+		}
 	}
 	return share(x, 0, wal.ShareHook{Remove: own[i].ID}, http.StatusOK, own[i])
 }

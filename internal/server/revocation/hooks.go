@@ -51,7 +51,7 @@ func (l *List) Share(ctx context.Context, actor string, since wal.Position, chan
 		return err
 	})
 	if err == nil && verdict.Code == wal.Accepted {
-		unheard = l.notify()
+		unheard = l.notifyOf(&l.ofHooks)
 	}
 	return verdict, unheard, err
 }

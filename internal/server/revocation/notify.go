@@ -15,6 +15,8 @@ import (
 
 const (
 	refreshCall = "revoked"
+	// onlyRead is the body of one that asks for no more.
+	onlyRead = "read"
 	// A server has notifyTimeout to confirm a revocation. Up to maxNotifyCalls are
 	// notified at once.
 	notifyTimeout  = 3 * time.Second
@@ -27,6 +29,8 @@ const (
 
 // notifying lets the revocations of a flood share one round of calls to the servers.
 type notifying struct {
+	// body is that of the calls.
+	body  []byte
 	asked atomic.Int64
 	// turn guards the fields below.
 	turn *semaphore.Weighted
@@ -36,16 +40,24 @@ type notifying struct {
 }
 
 // notify has every server read the list, and counts those that did not confirm it.
-func (l *List) notify() int {
-	n := &l.notifying
+func (l *List) notify() int { return l.notifyOf(&l.ofTokens) }
+
+func (l *List) notifyOf(n *notifying) int {
 	ticket := n.asked.Add(1)
 	_ = n.turn.Acquire(context.Background(), 1) // Every call of a round has a timeout.
 	defer n.turn.Release(1)
 	if n.covered < ticket {
 		n.covered = n.asked.Load()
-		n.unheard = l.notifyAll(l.ctx)
+		n.unheard = l.notifyAll(l.ctx, n.body)
 	}
 	return n.unheard
+}
+
+func (l *List) answer(ctx context.Context, body []byte) error {
+	if string(body) == onlyRead {
+		return l.refresh(ctx, time.Now())
+	}
+	return l.confirm(ctx)
 }
 
 // confirm succeeds once this server refuses all that the list has revoked, and has no change of theirs in flight.
@@ -70,7 +82,7 @@ func (l *List) settleLast() {
 	}
 }
 
-func (l *List) notifyAll(ctx context.Context) int {
+func (l *List) notifyAll(ctx context.Context, body []byte) int {
 	var (
 		group   errgroup.Group
 		unheard atomic.Int64
@@ -86,7 +98,7 @@ func (l *List) notifyAll(ctx context.Context) int {
 			return nil
 		})
 	}
-	ask(notifyTimeout, l.confirm)
+	ask(notifyTimeout, func(ctx context.Context) error { return l.answer(ctx, body) })
 	timeouts, err := l.others(ctx)
 	if err != nil {
 		unheard.Add(1) // Nothing shows that there is no other.
@@ -96,7 +108,7 @@ func (l *List) notifyAll(ctx context.Context) int {
 			if l.config.Peers == nil || m.URL == "" {
 				return cluster.ErrUnreachable
 			}
-			_, err := l.config.Peers.Call(ctx, m, refreshCall, nil)
+			_, err := l.config.Peers.Call(ctx, m, refreshCall, body)
 			return err
 		})
 	}

@@ -85,8 +85,9 @@ type List struct {
 	// refreshing says that a read is running in the background.
 	refreshing atomic.Bool
 	recent     recent
-	notifying  notifying
-	pruning    pruning
+	// A change of hooks needs no proof that nothing is in flight, and so has rounds of its own.
+	ofTokens, ofHooks notifying
+	pruning           pruning
 	// unsaved has a value if the cached list is newer than [Config.File].
 	unsaved chan struct{}
 
@@ -101,15 +102,17 @@ func New(config Config) *List {
 		config.Now = time.Now
 	}
 	l := &List{config: config, readLock: semaphore.NewWeighted(1), unsaved: make(chan struct{}, 1)}
-	l.notifying.turn = semaphore.NewWeighted(1)
+	l.ofTokens.turn = semaphore.NewWeighted(1)
+	l.ofHooks.turn = semaphore.NewWeighted(1)
+	l.ofHooks.body = []byte(onlyRead)
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	if config.File != "" {
 		l.recent.await(readFile(config.File))
 		l.work.Go(l.keepFile)
 	}
 	if config.Peers != nil {
-		config.Peers.Handle(refreshCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
-			return nil, l.confirm(ctx)
+		config.Peers.Handle(refreshCall, func(ctx context.Context, _ cluster.Member, body []byte) ([]byte, error) {
+			return nil, l.answer(ctx, body)
 		})
 	}
 	l.refreshSoon()

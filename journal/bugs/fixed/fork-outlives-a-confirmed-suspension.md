@@ -7,4 +7,4 @@
 - **Cause:** A change was in flight under its target's owner alone.
 - **Fix:** A change is in flight under every owner that its request has visited, and each is checked as it leaves. A landing's order names them to its stacker.
 - **Test:** `TestSuspensionWaitsForAChangeThatOnlyTouchesItsOwner` in `lab/e2e`.
-- **Cost:** A stacker of format 9 refuses an order that names two owners, so in an upgrade the next server takes such a landing.
+- **Cost:** A stacker of format 9 refuses an order that names two owners, so in an upgrade the next server takes such a landing. Until the last server of format 9 stops, what that one has in flight still has the fault.
