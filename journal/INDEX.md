@@ -937,6 +937,7 @@
 1. [The objects of a refused landing were served, if they were over 1 MiB](bugs/fixed/refused-landing-served.md)
 1. [A clone from a healthy server failed when another server died](bugs/fixed/relayed-clone-breaks.md)
 1. [A `gc` failed when another server died](bugs/fixed/relayed-gc.md)
+1. [A clone of a release branch was sent all of main again](bugs/fixed/release-branch-fetches-all-again.md)
 1. [Old forks are listed only a week after the level is raised](bugs/fixed/relisting-waits-a-period.md)
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
 1. [A lost ref table could not be repaired once its repository had returned to the name that owns it](bugs/fixed/repair-fails-after-a-rename-back.md)

@@ -141,3 +141,43 @@ func TestCloneFromSegmentsKeepsNoLargeBlobAndABloblessOneReadsNone(t *testing.T)
 		}
 	})
 }
+
+func TestFetchFromAReleaseBranchHasOnlyWhatTheClientLacks(t *testing.T) {
+	long(t)
+	for name, story := range map[string]func(r *sealedRepo) (release git.ID){
+		"with many commits of its own": func(r *sealedRepo) git.ID {
+			r.config.SegmentBytes = 2 << 20
+			release := r.push("release", git.ID{}, chain(r.main.id, 1100, 10))
+			r.main.id = r.push("main", r.main.id, chain(r.main.id, 1500, 11))
+			return release
+		},
+		"that was merged a segment later, but for its last commit": func(r *sealedRepo) git.ID {
+			side := r.main
+			side.set(3, 3, blob(1, 300<<10))
+			side.commit()
+			r.push("release", git.ID{}, side.send())
+			for file := range 40 {
+				r.main.set(4, file, blob(6000+file, 20<<10))
+			}
+			r.growSealed(1, 20)
+			from := r.main.id
+			r.main.merge(side, 3)
+			r.main.grow(30, 300)
+			r.push("main", from, r.main.send())
+			return r.push("release", side.id, chain(side.id, 1, 10))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSegments(t, func(_ *world, r *sealedRepo) {
+				release := story(r)
+				r.seal()
+				r.wantSealedAt(r.main.id)
+				lacking, has := r.reach(r.main.id), r.reach(release)
+				maps.DeleteFunc(lacking, func(id git.ID, _ git.Type) bool { return has[id] != 0 })
+				if _, sent := packIn(must(r.fetch([]string{"want " + r.main.id.String(), "have " + release.String()}))); sent != len(lacking) {
+					t.Errorf("%d objects were sent, and the client lacks %d", sent, len(lacking))
+				}
+			})
+		})
+	}
+}

@@ -12,12 +12,8 @@ import (
 	"kedge.dev/kedge/internal/git/upload/history"
 )
 
-const (
-	// maxLeadWalk bounds the client's commits that are read to find where they meet its segment.
-	maxLeadWalk = 1024
-	// Under a part in reversedShare of a reversed segment would be mostly whole files, of which another plan makes deltas.
-	reversedShare = 8
-)
+// Under a part in reversedShare of a reversed segment would be mostly whole files, of which another plan makes deltas.
+const reversedShare = 8
 
 // A lead is the rest of the segment in which a client's history ends. If the client has all the earlier segments, that
 // is whatever its own commits do not reach. Every stored delta then has its base on the client or before it, so the plan
@@ -33,7 +29,7 @@ type lead struct {
 }
 
 // planRestOf reports false if the client is not found to have the earlier segments, or another plan would send it much less.
-func (j *job) planRestOf(s Segment, since git.ID) (_ plan, ok bool, _ error) {
+func (j *job) planRestOf(s Segment, since git.ID, meetings []pack.Object) (_ plan, ok bool, err error) {
 	l := &lead{job: j, Segment: s, since: since, hasSince: since.IsZero()}
 	for range s.Files {
 		l.had = append(l.had, roaring.New())
@@ -41,8 +37,14 @@ func (j *job) planRestOf(s Segment, since git.ID) (_ plan, ok bool, _ error) {
 	if !l.last().HasGraph() {
 		return plan{}, false, nil
 	}
-	rows, err := l.meetings()
-	if err == nil && len(rows) > 0 {
+	var rows []uint32
+	for _, commit := range meetings {
+		l.hasSince = l.hasSince || commit.ID == since
+		if commit.File == l.last() {
+			rows = append(rows, commit.Row)
+		}
+	}
+	if len(rows) > 0 {
 		err = l.markFrom(rows)
 	}
 	if err != nil || !l.hasSince {
@@ -62,27 +64,6 @@ func (j *job) planRestOf(s Segment, since git.ID) (_ plan, ok bool, _ error) {
 }
 
 func (l *lead) last() *pack.File { return l.Files[len(l.Files)-1] }
-
-// meetings returns the rows of the segment's commits that are haves, or parents of later commits of the client's.
-func (l *lead) meetings() (rows []uint32, err error) {
-	own, steps := pack.NewSet(nil, l.last()).For(l.ctx, nil), 0
-	err = l.Graph.Walk(history.Span{Wants: l.Span.Haves}, func(s history.Step) error {
-		l.hasSince = l.hasSince || s.ID == l.since
-		o, found, err := own.Find(s.ID)
-		steps++
-		switch {
-		case err != nil:
-			return err
-		case found:
-			rows = append(rows, o.Row)
-			return history.ErrSkipParents
-		case steps > maxLeadWalk || s.ID == l.since:
-			return history.ErrSkipParents
-		}
-		return nil
-	})
-	return rows, err
-}
 
 // markFrom marks what some commits reach. A commit whose changes are not listed has them sent again.
 func (l *lead) markFrom(rows []uint32) error {

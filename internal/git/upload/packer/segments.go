@@ -48,6 +48,8 @@ type join struct {
 	before, joined *pack.Set
 	// clientLevel is the highest of the haves'.
 	clientLevel uint32
+	// meetings is the sealed commits that are haves, or parents of the client's other commits.
+	meetings []pack.Object
 }
 
 // writeFromSegments reports false, having written nothing, if the segments are of no use.
@@ -137,25 +139,18 @@ func (n *join) open() error {
 	return nil
 }
 
-// segmentOf returns the number of the joined segment that has an object, or -1.
-func (n *join) segmentOf(id git.ID) (int, error) {
-	o, found, err := n.joined.Find(id)
-	if err = cmp.Or(err, n.step(0)); !found || err != nil {
-		return -1, err
-	}
-	return slices.IndexFunc(n.Segments, func(s Segment) bool { return s.Files[len(s.Files)-1] == o.File }), nil
-}
-
-// narrowByHaves is for a client that has a branch which was merged much later.
+// narrowByHaves follows the client's commits, however many, to where they meet the segments. That can be in a late one, if a branch was merged much later.
 func (n *join) narrowByHaves() error {
-	for _, id := range n.Span.Haves {
-		i, err := n.segmentOf(id)
-		if err != nil {
+	sealed := n.joined.Or(n.before)
+	return n.Graph.Walk(history.Span{Wants: n.Span.Haves}, func(s history.Step) error {
+		commit, found, err := sealed.Find(s.ID)
+		if err = cmp.Or(err, n.step(0)); !found || err != nil {
 			return err
 		}
-		n.first = max(n.first, i+1)
-	}
-	return nil
+		n.meetings = append(n.meetings, commit)
+		n.first = max(n.first, 1+slices.IndexFunc(n.Segments, func(s Segment) bool { return s.Files[len(s.Files)-1] == commit.File }))
+		return history.ErrSkipParents
+	})
 }
 
 // narrowByWants ends the join at the last tip that a want reaches. The highest want is most likely the default branch, so that is tried alone first.
@@ -255,7 +250,7 @@ func (n *join) planLead() (plan, error) {
 	if n.first > 1 {
 		since = n.Segments[n.first-2].Tip
 	}
-	if p, ok, err := n.planRestOf(n.Segments[n.first-1], since); ok || err != nil {
+	if p, ok, err := n.planRestOf(n.Segments[n.first-1], since, n.meetings); ok || err != nil {
 		return p, err
 	}
 	far := &job{Spec: n.Spec, ctx: n.ctx}
