@@ -606,6 +606,7 @@
 1. [Access was checked when a request arrived, and acted on later](bugs/fixed/checked-early-used-late.md)
 1. [A path with `..` took the Go client to another repository](bugs/fixed/client-path-leaves-repository.md)
 1. [A revocation that was sent to a mistyped bucket was confirmed](bugs/fixed/command-succeeds-on-an-empty-bucket.md)
+1. [A read in the console was logged as nobody's, or as another's](bugs/fixed/console-read-is-logged-as-nobodys.md)
 1. [The copy of a bucket kept a purged secret in the files of an erased fork](bugs/fixed/copy-keeps-an-erased-forks-secret.md)
 1. [A mirror published a private history that had left its log, and not its packs](bugs/fixed/copy-publishes-uncollected-history.md)
 1. [A server with a damaged disk forgot revocations in a restore of the bucket](bugs/fixed/damaged-list-forgets-revocations.md)
@@ -643,6 +644,7 @@
 1. [A late resumption ended a cluster's first suspension](bugs/fixed/late-resume-ends-the-first-suspension.md)
 1. [At level 8, a deleted repository's LFS uploads reached its successor](bugs/fixed/level-8-gave-stale-uploads-away.md)
 1. [The LFS uploads of a push went on after its repository was deleted](bugs/fixed/lfs-push-outlives-repository.md)
+1. [A redirected LFS transfer gave the caller's token to another host](bugs/fixed/lfs-redirect-carries-the-token.md)
 1. [A live log in the console went on after sign-out](bugs/fixed/live-log-outlasts-sign-out.md)
 1. [A lost file named a fork's hidden parent to the fork's readers](bugs/fixed/loss-names-the-parent.md)
 1. [After a merge, `kedge repo gc` again left a secret in a fork that had inherited it](bugs/fixed/merge-hides-forks-garbage.md)
@@ -701,6 +703,7 @@
 1. [A tag could take the place of a protected branch](bugs/fixed/shadowed-branch.md)
 1. [A mirror published the slices of a killed pass](bugs/fixed/slices-publish-a-shed-history.md)
 1. [A server whose clock was slow admitted a token that had expired](bugs/fixed/slow-clock-admits-an-expired-token.md)
+1. [Four small leaks: the cluster's report, `crit`, a ref's controls, and the trail's request ids](bugs/fixed/small-leaks-of-tokens-and-text.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)

@@ -58,7 +58,9 @@ func main() {
 	if advice := bucket.Mistake(err); advice != "" && !strings.Contains(err.Error(), advice) {
 		err = fmt.Errorf("%w (%s)", err, advice)
 	}
-	command.FatalIfErrorf(err)
+	if err != nil {
+		command.FatalIfErrorf(shownError{err})
+	}
 }
 
 // restart replaces the process with a new one, which remembers nothing. It returns only if it fails.

@@ -260,13 +260,13 @@ func advise(err error) error {
 	return fmt.Errorf("%w (%s)", err, next)
 }
 
-func progress(line string) { fmt.Fprintln(os.Stderr, line) }
+func progress(line string) { fmt.Fprintln(os.Stderr, forTerminal(line)) }
 
 // print shows a command's result, as JSON or else in the given words.
 func (f *remoteFlags) print(result any, format string, args ...any) error {
 	if f.JSON {
 		return json.NewEncoder(os.Stdout).Encode(result)
 	}
-	_, err := fmt.Printf(format+"\n", args...)
+	_, err := fmt.Println(forTerminal(fmt.Sprintf(format, args...)))
 	return err
 }

@@ -45,6 +45,7 @@ type Keys struct {
 	tokenKeys [][]byte
 	// ancestors keeps the holder of a narrowed token from reading the wider one inside it.
 	ancestors Sealer
+	links     Sealer
 	trusted   atomic.Pointer[trust]
 }
 
@@ -68,6 +69,7 @@ func ParseKeys(secret string) (*Keys, error) {
 	}
 	k.tokenKeys = k.Derive(tokenPurpose)
 	k.ancestors = k.Derive(ancestorPurpose)
+	k.links = k.Derive(linkPurpose)
 	k.Trust(nil)
 	return k, nil
 }

@@ -26,14 +26,10 @@ var (
 // MaxClockAhead is how far a minter's clock may be ahead. A subject's revocation reaches as far, and so covers every token that is valid.
 const MaxClockAhead = 5 * time.Minute
 
-// LinkHeader carries the token of a request that follows an LFS link. Git LFS adds a link's headers to those that
-// are configured, which may have an Authorization, and proxies refuse a request that has two of those.
-const LinkHeader = "Kedge-Authorization"
-
 // FromRequest returns the token that a request carries, or "" if there is none.
 // It takes the forms that clients use with other hosts, where the token may be the user's name.
 func FromRequest(r *http.Request) string {
-	if text, ok := strings.CutPrefix(r.Header.Get(LinkHeader), "Bearer "); ok {
+	if text, ok := strings.CutPrefix(r.Header.Get(LinkHeader), "Bearer "); ok { // Links are so at level 9.
 		return text
 	}
 	if user, password, ok := r.BasicAuth(); ok {
@@ -159,6 +155,9 @@ func (k *Keys) parse(text string, issuer *Issuer, early bool) (*Grant, error) {
 	)
 	if err != nil {
 		return nil, err
+	}
+	if _, ok := parsed.Header["crit"]; ok {
+		return nil, errors.New("its header has crit, and no extension is supported")
 	}
 	if !early && c.NotBefore != nil && k.Earliest != nil && k.Earliest().Before(c.NotBefore.Time) {
 		return nil, jwt.ErrTokenNotValidYet

@@ -209,3 +209,19 @@ func TestEmptyListOfRefPrefixesIsNoGrant(t *testing.T) {
 		t.Error(err, errVerify)
 	}
 }
+
+// RFC 7515 has a verifier refuse a token that depends on an extension which it does not know.
+func TestTokenWithACriticalExtensionIsRefused(t *testing.T) {
+	keys := got(ParseKeys(NewSecret()))
+	plain, _, err := jwt.NewParser().ParseUnverified(got(keys.Mint(Grant{Repos: []string{"*"}, Access: Read, Expires: time.Now().Add(time.Hour)})), jwt.MapClaims{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got(keys.Verify(got(plain.SignedString(keys.tokenKeys[0]))))
+	for _, crit := range []any{[]string{"bound"}, []string{}, "bound", nil} {
+		plain.Header["crit"] = crit
+		if _, err := keys.Verify(got(plain.SignedString(keys.tokenKeys[0]))); !errors.Is(err, ErrInvalid) {
+			t.Errorf("with the crit %v, Verify gives %v", crit, err)
+		}
+	}
+}

@@ -12,7 +12,6 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/phase"
-	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/flow"
 
 	"go.opentelemetry.io/otel/codes"
@@ -33,7 +32,7 @@ func (s *server) logAccess(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		grant, err := s.Keys.Verify(cmp.Or(auth.FromRequest(r), console.TokenOf(r)))
+		grant, err := s.Keys.Verify(auth.FromRequest(r))
 		if err != nil {
 			grant = new(auth.Grant)
 		}

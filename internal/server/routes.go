@@ -116,6 +116,7 @@ func (s *server) serve(listener net.Listener, handler http.Handler) (web *http.S
 	if s.AccessLog != nil || s.Traces != nil {
 		web.Handler = s.logAccess(web.Handler)
 	}
+	web.Handler = s.withOneToken(web.Handler)
 	listener = s.flow.Listener(listener)
 	if s.TLS != nil {
 		listener = tls.NewListener(listener, s.TLS)
@@ -144,8 +145,7 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 	switch {
 	case path == "/healthz" || path == "/readyz" || isPeersPath(path):
 		stage = flow.Urgent
-	case strings.HasPrefix(path, console.Prefix):
-		token = console.TokenOf(r)
+	case strings.HasPrefix(path, console.Prefix): // A page's path may end as Git's paths do.
 	case strings.HasPrefix(path, api.Prefix): // A file's path in it may end as Git's paths do.
 		if isSmallPost(r) && (strings.HasSuffix(path, "/commits") || strings.HasSuffix(path, "/refs")) {
 			stage = flow.StartsPush

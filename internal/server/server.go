@@ -399,7 +399,7 @@ func (s *server) assemble(others peers) {
 			return browse.Usage(ctx, s.bucket, owner, s.maintenance.KeptForOthers)
 		},
 	})
-	s.lfs = &lfs.Handler{Gate: s.gate, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log, SweepPurged: s.maintenance.ResweepNow}
+	s.lfs = &lfs.Handler{Gate: s.gate, Keys: s.Keys, Bucket: s.bucket, MaxObjectBytes: s.Limits.PackBytes, Log: s.Log, SweepPurged: s.maintenance.ResweepNow}
 	sealKey := datakey.Random()[0] // A [Local] server has no data key, and nobody else reads what it seals for its own pushes.
 	if s.dataKey != nil {
 		sealKey = s.dataKey[0]

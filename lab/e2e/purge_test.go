@@ -105,3 +105,14 @@ func TestPurgedSecretLeavesByNoRouteAndReturnsByNone(t *testing.T) {
 	checkSays(t, try("repo", "restore", "acme/web", "main"), "has been purged")
 	checkRef(t, ann, remote, "refs/heads/main", "main~1")
 }
+
+func TestPurgePrintsNoControlCharacterOfARef(t *testing.T) {
+	c := start(t, config{Servers: 1})
+	s := c.Servers[0]
+	ann := seed(t, c, s.Remote("acme/web"), files{"a": "1"})
+	ann.Git("push", s.Remote("acme/web"), "main:refs/heads/é\u009b2J\u202e", "main:refs/heads/raw\x9b2J")
+	out, err := c.Kedge("repo", "purge", "acme/web", ann.Git("rev-parse", "HEAD:a"), "--server", s.URL, "--token", c.Token)
+	if said := fmt.Sprint(out, err); !strings.Contains(said, `é\u009b2J\u202e`) || strings.Contains(said, "\x9b") {
+		t.Errorf("the purge says %q; want the names with their controls escaped", said)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -129,16 +130,20 @@ func TestLongTrailIsWrittenInFilesWithNoOptions(t *testing.T) {
 				for i := range 5000 {
 					r.Updates = append(r.Updates, wal.Update{Name: fmt.Sprintf("refs/tags/%d/%0200d", n, i), New: tip})
 				}
-				must(push.Do(w.Context(), c, r))
+				must(push.Do(phase.WithRequestID(w.Context(), "a-secret-id"), c, r))
 			}
 		})
 		want := s.records()
+		s.gc() // It dates the pushes.
 		w.outliveRetention()
 		s.gc()
 		s.checkRecords(want)
+		if files := w.trailFiles(); len(files) != 2 {
+			t.Errorf("the trail has %d files, want two", len(files))
+		}
 		for _, o := range w.trailFiles() {
-			if data, _, _ := w.bucket.Get(w.Context(), o.Key, bucket.Absent); len(w.trailFiles()) != 2 || strings.Contains(string(data), "secret") {
-				t.Errorf("%s has the option, or is not one of two", o.Key)
+			if data, _, _ := w.bucket.Get(w.Context(), o.Key, bucket.Absent); strings.Contains(string(data), "secret") {
+				t.Errorf("%s has the option or the request's id", o.Key)
 			}
 		}
 	})

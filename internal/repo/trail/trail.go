@@ -57,9 +57,11 @@ func IsDamaged(ctx context.Context, key string, data []byte) bool {
 // recordOf leaves out all free text, which may have secrets. It reports false for an event that the trail does not have.
 func recordOf(e wal.Event) (wal.Event, bool) {
 	e.Options, e.Check, e.Waits = nil, nil, nil
+	e.RequestName = ""
 	e.Landed = slices.Clone(e.Landed)
 	for i := range e.Landed {
 		e.Landed[i].Options = nil
+		e.Landed[i].RequestName = ""
 	}
 	return e, len(e.Updates) > 0 || e.Kind.ConcernsAllRefs()
 }

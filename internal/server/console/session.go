@@ -19,27 +19,16 @@ const (
 	maxFormBytes    = 64 << 10
 )
 
-// TokenOf returns the token of a request for a page.
-func TokenOf(r *http.Request) string {
-	if cookie, err := r.Cookie(cookieName); err == nil {
-		return cookie.Value
+// SessionOf returns the token in the cookie of a request for a page. The server must make that the request's only token.
+func SessionOf(r *http.Request) (token string, ok bool) {
+	if !strings.HasPrefix(r.URL.Path, Prefix) {
+		return "", false
 	}
-	return auth.FromRequest(r)
-}
-
-// withSession returns the request as the gate expects it.
-func withSession(r *http.Request) *http.Request {
 	cookie, err := r.Cookie(cookieName)
 	if err != nil {
-		return r
+		return "", false
 	}
-	return withToken(r, cookie.Value)
-}
-
-func withToken(r *http.Request, token string) *http.Request {
-	r = r.Clone(r.Context())
-	r.Header.Set("Authorization", "Bearer "+token)
-	return r
+	return cookie.Value, true
 }
 
 func (v *visit) allowAnyone() error {
@@ -71,12 +60,12 @@ func (v *visit) requireOperator() error {
 	if err := v.requireToken(); err != nil || isOperator(v.grant) {
 		return err
 	}
-	return &reply.Refusal{Status: http.StatusForbidden, Reason: "this page needs a token with admin access to all repositories"}
+	return &reply.Refusal{Status: http.StatusForbidden, Reason: "this page needs a token with admin access to all refs of all repositories"}
 }
 
 // isOperator reports whether a grant may see the cluster, and so every name in it.
 func isOperator(g *auth.Grant) bool {
-	return g != nil && g.Allows("*", auth.Admin)
+	return g != nil && g.Administers("*")
 }
 
 func (v *visit) requireReader() error {

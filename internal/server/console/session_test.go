@@ -81,6 +81,8 @@ func TestTokensDecideWhatIsSeen(t *testing.T) {
 	}
 	expect("stranger", "", http.StatusUnauthorized, "/-/", "/-/cluster", "/-/cluster/report")
 	expect("admin of some", outsider, http.StatusForbidden, "/-/cluster", "/-/cluster/report")
+	expect("admin of some refs", s.Mint(auth.Grant{Access: auth.Admin, RefPrefixes: []string{"refs/heads/a/"}}), http.StatusForbidden, "/-/cluster", "/-/cluster/report")
+	expect("admin of a view", s.Mint(auth.Grant{Access: auth.Admin, View: "a/"}), http.StatusForbidden, "/-/cluster", "/-/cluster/report")
 	expect("writer of all", s.Mint(auth.Grant{}), http.StatusForbidden, "/-/cluster", "/-/cluster/report")
 	expect("operator", s.Token, http.StatusOK, "/-/cluster", "/-/cluster/report")
 	expect("operator", s.Token, http.StatusForbidden, "/-/repos/_kedge/revocations")

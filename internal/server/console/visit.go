@@ -33,7 +33,7 @@ type visit struct {
 }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, steps ...func(*visit) error) {
-	v := &visit{Handler: h, ctx: r.Context(), r: withSession(r), query: r.URL.Query(), w: reply.NewWriter(w)}
+	v := &visit{Handler: h, ctx: r.Context(), r: r, query: r.URL.Query(), w: reply.NewWriter(w)}
 	defer func() {
 		if v.caller != nil {
 			v.caller.Close()

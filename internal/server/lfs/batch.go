@@ -242,22 +242,26 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 	return objectAnswer{pointer: p, Authenticated: true, Actions: map[string]action{operation: x.actionFor(p, from.position)}}
 }
 
-// actionFor returns an object's URL on the host that the client used, with the client's own token.
+// actionFor returns an object's URL on the host that the client used, with a header that stands for the client's token there.
 // It is only for the repository that had the name at that position.
 func (x *exchange) actionFor(p pointer, at wal.Position) action {
 	href, _ := reply.Base(x.r)
-	href.Path += "/" + string(x.repo) + ".git" + rootPath + "objects/" + p.OID
+	path, method := "/"+string(x.repo)+".git"+rootPath+"objects/"+p.OID, http.MethodPut
+	href.Path += path
 	href.RawQuery = fmt.Sprintf("%s=%d", sinceParameter, at)
 	if !x.uploading {
+		method = http.MethodGet
 		href.RawQuery += fmt.Sprintf("&%s=%d", sizeParameter, p.Size)
 	}
 	a := action{Href: href.String()}
-	header := auth.LinkHeader
-	if x.caller.Format() < wal.Format9 { // The link may lead to a server of the last release.
-		header = "Authorization"
-	}
-	if token := auth.FromRequest(x.r); token != "" {
-		a.Header = map[string]string{header: "Bearer " + token}
+	switch token, format := auth.FromRequest(x.r), x.caller.Format(); {
+	case token == "":
+	case format >= wal.Format10:
+		a.Header = map[string]string{auth.LinkHeader: x.Keys.SealLink(token, method, path)}
+	case format == wal.Format9: // The link may lead to a server of that release.
+		a.Header = map[string]string{auth.LinkHeader: "Bearer " + token}
+	default:
+		a.Header = map[string]string{"Authorization": "Bearer " + token}
 	}
 	return a
 }

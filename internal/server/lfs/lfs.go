@@ -48,6 +48,7 @@ const (
 // A Handler serves the requests that [Match] accepts.
 type Handler struct {
 	Gate   *access.Gate
+	Keys   *auth.Keys
 	Bucket bucket.Bucket
 	// MaxObjectBytes bounds one object, unless it is zero. A repository's limit
 	// on pushes lowers it.
