@@ -612,6 +612,7 @@
 1. [A server with a damaged disk forgot revocations in a restore of the bucket](bugs/fixed/damaged-list-forgets-revocations.md)
 1. [One damaged spot on a disk still made a running server forget revocations](bugs/fixed/damaged-root-forgets-revocations.md)
 1. [A writer could take the default branch from a protected main](bugs/fixed/default-branch-late.md)
+1. [What a mirror's source had removed stayed readable for good](bugs/fixed/dropped-values-stay-readable.md)
 1. [A ref that had a protected ref's short name before the protection was still taken for it](bugs/fixed/earlier-namesake.md)
 1. [An empty flag was taken for an absent one](bugs/fixed/empty-flag-means-everything.md)
 1. [An empty list allowed everything](bugs/fixed/empty-list.md)

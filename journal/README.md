@@ -159,6 +159,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Temporary files are checked, or the work is done twice](decisions/untrusted-scratch.md)
 1. [Upkeep as one queue of jobs](decisions/upkeep-queue.md)
 1. [Upkeep: one rule for merging, one budget, and an import that is rewritten once](decisions/upkeep-rules.md)
+1. [What a mirror has dropped moves to a pack that only administrators read](decisions/withheld-pack.md)
 
 #### Storage and the cluster
 

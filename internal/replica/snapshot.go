@@ -32,6 +32,8 @@ type Snapshot struct {
 	pins []*holding
 	// later is the result of successor.
 	later *Snapshot
+	// withheld is nil until [Snapshot.WithheldFile] has been asked.
+	withheld *localPack
 }
 
 // snapshotOf takes over a read state that has been retained.

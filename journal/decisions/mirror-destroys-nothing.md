@@ -30,6 +30,8 @@ Only the rows from one version on count. So to forget takes no scan, and a fork,
 
 A purge treats a dropped value as it does a retained one: it gives up those that reach the object, and what else they reached stays for one window. To refuse the purge until they were forgotten would have stopped each move whose source had purged something.
 
+After the window, what only those values reach is [withheld from readers](withheld-pack.md).
+
 At level 8 there is no place for the value, so the receiver refuses a mirror's deletion or forced update, and says to raise the level.
 
 ## What goes with it

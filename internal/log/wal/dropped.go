@@ -26,7 +26,7 @@ type DroppedValue struct {
 type Dropped struct {
 	// From is the first version that counts.
 	From uint64 `cbor:"1,keyasint,omitempty"`
-	// Forgotten is the position of the last [ForgetDropped]. An earlier collection may have kept what is now garbage.
+	// Forgotten is the position of the last [ForgetDropped] or [Withhold]. An earlier collection may have kept what is now garbage.
 	Forgotten Position `cbor:"2,keyasint,omitempty"`
 }
 

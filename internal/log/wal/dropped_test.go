@@ -73,3 +73,26 @@ func TestOnlyProtectionsAgainstLossBindAMirror(t *testing.T) {
 	s.log(old, Accepted)
 	s.wantDropped()
 }
+
+func TestAWithheldPackIsKeptOutsideTheList(t *testing.T) {
+	s := newStory(t)
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	withheld := s.newPack()
+	rival := s.prepared(Entry{Withhold: &Withhold{Pack: s.newPack()}})
+	s.log(Entry{Withhold: &Withhold{Pack: withheld}}, Accepted)
+	s.lands(rival, Outdated)
+	late := s.prepared(Entry{Withhold: &Withhold{Forgotten: s.Dropped.Forgotten}})
+	s.log(Entry{Condemn: &Condemn{}}, Accepted)
+	s.lands(late, Stale)
+	has := func(packs []*Pack) bool { return slices.Contains(PackNames(packs), withheld.Link.Name()) }
+	if has(s.Packs) || has(s.PacksToFork(Format10)) || !has(s.KeptPacks()) {
+		t.Errorf("the list is %q, and %q are kept; want the withheld pack only among those", PackNames(s.Packs), PackNames(s.KeptPacks()))
+	}
+	s.log(Entry{Delete: &Delete{}}, Accepted)
+	if s.Withheld != nil || !has(s.State.Log.Recoverable[0].Fork.Packs) {
+		t.Error("an undelete would not bring the withheld pack")
+	}
+	if late.Format = Format9; late.validate() == nil {
+		t.Error("it passes for an entry of format 9")
+	}
+}

@@ -114,6 +114,7 @@ type Entry struct {
 	Ban   *Ban   `cbor:"180,keyasint,omitempty"`
 
 	ForgetDropped *ForgetDropped `cbor:"920,keyasint,omitempty"`
+	Withhold      *Withhold      `cbor:"1312,keyasint,omitempty"`
 	Seal          *Seal          `cbor:"970,keyasint,omitempty"`
 
 	Check     *Check     `cbor:"22,keyasint,omitempty"`
@@ -139,7 +140,7 @@ func (e *Entry) operation() (only operation) {
 		ifSet(e.Push), ifSet(e.Restore), ifSet(e.Ask), ifSet(e.Consent), ifSet(e.Touch), ifSet(e.Refuse), ifSet(e.Abandon),
 		ifSet(e.Create), ifSet(e.Configure), ifSet(e.Delete), ifSet(e.Purge), ifSet(e.Forget), ifSet(e.Claim), ifSet(e.Skip),
 		ifSet(e.Repack), ifSet(e.Seal), ifSet(e.Condemn), ifSet(e.Intend), ifSet(e.Revoke), ifSet(e.Derive), ifSet(e.Ban), ifSet(e.ForgetDropped),
-		ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
+		ifSet(e.Withhold), ifSet(e.Fork), ifSet(e.Repin), ifSet(e.Hold), ifSet(e.Release),
 		ifSet(e.Subscribe), ifSet(e.Unsubscribe), ifSet(e.Acknowledge), ifSet(e.ShareHook),
 		ifSet(e.Check), ifSet(e.BeginWait), ifSet(e.DropWait),
 		ifSet(e.AddLFS), ifSet(e.RewriteLFS), ifSet(e.BeginUpload), ifSet(e.FinishUpload),
@@ -250,6 +251,8 @@ func (e *Entry) validate() error {
 		return errors.New("repack has a malformed output")
 	case e.Repack != nil && e.Repack.Run != nil && (e.Format < Format9 || len(e.Repack.Inputs) != 1):
 		return errors.New("repack has a malformed run")
+	case e.Withhold != nil && !e.Withhold.valid(e):
+		return errors.New("withheld pack is malformed")
 	case e.Seal != nil && !e.Seal.valid():
 		return errors.New("segment is malformed")
 	case e.Format < Format9 && e.namesSHA256():

@@ -42,6 +42,8 @@ type Facts struct {
 	Listings Listings `cbor:"410,keyasint,omitempty"`
 
 	Dropped Dropped `cbor:"920,keyasint,omitzero"`
+	// Withheld, from format 10 on, has what only those values reach. See [Withhold].
+	Withheld *Pack `cbor:"1312,keyasint,omitempty"`
 
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
 

@@ -50,7 +50,7 @@ func (m *Manifest) KeptTables() []bucket.Link {
 
 // KeptPacks is the same for packs.
 func (f Facts) KeptPacks() []*Pack {
-	packs := slices.Clip(f.Packs)
+	packs := f.PacksWithWithheld()
 	for _, d := range f.Log.Recoverable {
 		packs = append(packs, d.Fork.Packs...)
 	}

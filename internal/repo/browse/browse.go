@@ -65,6 +65,8 @@ type Repository struct {
 	streaming bool
 	// isJoined says that objects may have another repository's too.
 	isJoined bool
+	// readsWithheld says that they have what a mirror has dropped, after the retention window.
+	readsWithheld bool
 }
 
 // Hash returns that of the repository's objects.
@@ -97,7 +99,9 @@ func read(ctx context.Context, caller *access.Caller, take replica.Source, at wa
 
 // open returns the latest position of a snapshot, which the caller must release.
 func open(ctx context.Context, caller *access.Caller, snapshot *replica.Snapshot) *Repository {
-	return &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.Shown(), grant: caller.Grant}
+	r := &Repository{Position: snapshot.Position, Now: snapshot, ctx: ctx, fetch: snapshot.ReadFile, view: caller.Grant.Shown(), grant: caller.Grant}
+	r.readsWithheld = snapshot.Withheld != nil && caller.MayReadWithheld()
+	return r
 }
 
 func rewind(r *Repository, at wal.Position) error {
@@ -120,6 +124,9 @@ func (r *Repository) Objects() *pack.Set {
 	if r.objects == nil {
 		r.Now.NoteDemand()
 		r.objects = r.Now.Objects(r.ctx)
+		if r.readsWithheld {
+			r.objects = r.Now.OrWithheld(r.ctx, r.objects)
+		}
 	}
 	return r.objects
 }

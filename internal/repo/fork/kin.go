@@ -112,9 +112,9 @@ func WithPacks(ctx context.Context, snap *replica.Snapshot, line wal.Line, fn fu
 			return snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return fn(d.Fork.Packs, files) })
 		}
 	}
-	files, err := snap.Files(ctx, snap.Packs)
+	files, err := snap.FilesWithWithheld(ctx)
 	if err != nil {
 		return err
 	}
-	return fn(snap.Packs, files)
+	return fn(snap.PacksWithWithheld(), files)
 }

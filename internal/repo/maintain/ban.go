@@ -277,6 +277,9 @@ func (r remover) removeOnce(ctx context.Context, isLast bool) (k kinfolk, cleare
 	if err := r.Step(ctx, jobs.TaskFold, r.foldIfAlive); err != nil {
 		return k, cleared, err
 	}
+	if err := r.Step(ctx, jobs.TaskCollect, r.renewWithheld); err != nil {
+		return k, cleared, err
+	}
 	if err := r.Step(ctx, jobs.TaskCollect, r.condemnHolders); err != nil {
 		return k, cleared, err
 	}
@@ -317,6 +320,14 @@ func (r remover) giveUpDeleted(ctx context.Context, deleted wal.Position) error 
 		_, err := r.Submit(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed, Alone: true}})
 		return cmp.Or(err, errOvertaken) // That entry forgets its own verdict.
 	})
+}
+
+// renewWithheld leaves in that pack nothing that reaches a ban.
+func (r remover) renewWithheld(ctx context.Context, snap *replica.Snapshot) error {
+	if snap.Withheld == nil {
+		return nil
+	}
+	return r.withhold(ctx, snap, history.Oldest(snap.State))
 }
 
 // condemnHolders begins a collection of the packs that have one of the objects, and of those that depend on them.

@@ -189,7 +189,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	}
 	k := c.newKeeper(ctx, snap, list, condemned, false)
 	defer k.close()
-	rescued, err := prune.Rescue(ctx, list, condemned, c.roots(ctx, snap.State, list.Source, k.replaced, history.Oldest(snap.State)))
+	rescued, err := prune.Rescue(ctx, list, condemned, c.roots(ctx, snap, list.Source, k.replaced, history.Oldest(snap.State)))
 	if err != nil {
 		return err
 	}

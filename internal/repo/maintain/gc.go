@@ -212,6 +212,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 	}
 	_ = c.seal(ctx) // It spares the marking and the graphs much of their work, and is tried again afterwards.
 	c.graphFirst(ctx)
+	unwithheld := c.withholdExpired(ctx)
 	var known []string // The packs that a survey has seen, or has made of live objects alone.
 	err = c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Collecting() {
@@ -224,6 +225,7 @@ func (c collector) collectOnce(ctx context.Context) (collected wal.Collected, er
 		collected = wal.Collected{Position: snap.Position, Horizon: horizon}
 		c.mayHaveMissed = false
 		c.noteHeldBack(ctx, snap.State)
+		c.report.HeldBack = append(c.report.HeldBack, unwithheld...)
 		clean, err := c.countClean(ctx, snap.State, horizon)
 		if err != nil {
 			return err

@@ -11,16 +11,35 @@ import (
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // heldByPurge is one of [Report.HeldBack].
 const heldByPurge = "a purge has taken an old value of a ref, so nothing tells what that reached; collect again once the window has passed since the purge"
 
+type ids = iter.Seq2[git.ID, error]
+
 // roots is what a collection keeps. Source has all the state's packs, and run is those that are being marked.
-// If an LFS object may be private, that includes each pointer that is not banned, since only a pointer shows its object to others.
-func (c collector) roots(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position) iter.Seq2[git.ID, error] {
-	values := c.retainedValues(ctx, s, source, run, from)
+func (c collector) roots(ctx context.Context, snap *replica.Snapshot, source *pack.Set, run []*pack.File, from wal.Position) iter.Seq2[git.ID, error] {
+	if snap.Withheld == nil {
+		return c.rootsWith(ctx, snap.State, source, run, from, droppedIDs(snap.State))
+	}
+	withheld := c.NewSource([]*pack.File{snap.WithheldFile()}).For(ctx, nil)
+	return func(yield func(git.ID, error) bool) {
+		for id, err := range namedOutside(ctx, withheld) {
+			if !yield(id, err) {
+				return
+			}
+		}
+		c.rootsWith(ctx, snap.State, source, run, from, droppedRoots(snap.State, withheld))(yield)
+	}
+}
+
+// rootsWith is given the dropped values that count.
+// If an LFS object may be private, the roots include each pointer that is not banned, since only a pointer shows its object to others.
+func (c collector) rootsWith(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position, dropped ids) ids {
+	values := c.retainedValues(ctx, s, source, run, from, dropped)
 	if !s.LFS.HasPrivate {
 		return values
 	}
@@ -45,7 +64,7 @@ func (c collector) roots(ctx context.Context, s *wal.State, source *pack.Set, ru
 //
 // What such an old value reached is still retained, unless it reaches a ban too. Once the value is gone, nothing
 // leads there. So until the window has passed since the ban, every object that reaches no ban is a root.
-func (c collector) retainedValues(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position) iter.Seq2[git.ID, error] {
+func (c collector) retainedValues(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position, dropped ids) ids {
 	since := func(p wal.Position) iter.Seq2[git.ID, error] { return history.Roots(ctx, s, c.Replica.ReadFile, p) }
 	isBanRecent := s.Log.Banned.Position > from
 	if !isBanRecent && s.Dropped.From == 0 {
@@ -58,8 +77,8 @@ func (c collector) retainedValues(ctx context.Context, s *wal.State, source *pac
 			return
 		}
 		anyPurged := false
-		yieldClean := func(ids iter.Seq2[git.ID, error]) bool {
-			for id, err := range cost.Each(ctx, ids) {
+		yieldClean := func(values ids) bool {
+			for id, err := range cost.Each(ctx, values) {
 				isClean := true
 				if err == nil {
 					isClean, err = isStoredAndClean(ctx, source, tracer, id)
@@ -71,7 +90,7 @@ func (c collector) retainedValues(ctx context.Context, s *wal.State, source *pac
 			}
 			return true
 		}
-		if !yieldClean(droppedIDs(s)) {
+		if !yieldClean(dropped) {
 			return
 		}
 		if isBanRecent {

@@ -39,7 +39,7 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first int
 	mark := func(first int, tip git.ID) (err error) {
 		v.first = first
 		c.Progressf("Marking in %d packs of %d bytes", len(files)-first, sum(sizes(snap.Packs[first:])))
-		v.Survey, err = prune.NewSurvey(ctx, v.list, first, tip, c.roots(ctx, snap.State, v.list.Source, files[first:], horizon))
+		v.Survey, err = prune.NewSurvey(ctx, v.list, first, tip, c.roots(ctx, snap, v.list.Source, files[first:], horizon))
 		return err
 	}
 	if sealed := wal.LastSealed(snap.State.Segments()); sealed.End > first {

@@ -229,8 +229,11 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if len(m.Facts.Log.Parting) > 0 || m.Facts.KeptForHooks > 0 || m.Facts.Descent.LifetimeSeconds > 0 {
 		return false, nil
 	}
+	if dropped := m.Facts.Dropped; dropped.From != 0 && dropped.Forgotten == 0 { // An earlier release may have collected it, and withheld nothing.
+		return false, nil
+	}
 	named := 0
-	for _, key := range slices.Concat(wal.SharedKeys(m.Facts.Packs, ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived), m.Facts.KeptLFSTables()) {
+	for _, key := range slices.Concat(wal.SharedKeys(m.Facts.PacksWithWithheld(), ix.Checkpoint.Links(m), nil), wal.DerivedKeys(m.Facts.Derived), m.Facts.KeptLFSTables()) {
 		if wal.OwnerOf(key) == inv.Repo {
 			named++
 		}

@@ -51,14 +51,14 @@ func (p *pusher) receive(ctx context.Context) (err error) {
 	}
 	h, _ := p.hash()
 	p.result, err = ingest.Receive(ctx, p.Pack, ingest.Options{
-		Hash: h, Live: p.live(ctx), Copyable: p.snapshot.Copyable(ctx), Tips: p.tips,
+		Hash: h, Live: p.live(ctx), Copyable: p.copyable(ctx), Tips: p.tips,
 		TempDir: p.replica.TempDir, Limits: p.limits, Admitted: admitted, Progress: p.Progress,
 		Repair: func(err error) (live, condemned *pack.Set, ok bool) {
 			again := p.repair(ctx, err) || p.useConfirmedSnapshot()
 			if !again {
 				return nil, nil, false
 			}
-			return p.live(ctx), p.snapshot.Copyable(ctx), true
+			return p.live(ctx), p.copyable(ctx), true
 		},
 	})
 	if err != nil {
@@ -113,6 +113,14 @@ func checkBans(s *wal.State, r *ingest.Result) error {
 // live returns the objects on which the push may depend.
 func (p *pusher) live(ctx context.Context) *pack.Set {
 	return p.snapshot.WithShortcut(ctx, p.snapshot.Live(ctx)).Or(p.Uploaded)
+}
+
+// copyable returns the others, which it may copy. An administrator can so bring back what a mirror has dropped.
+func (p *pusher) copyable(ctx context.Context) *pack.Set {
+	if p.Rights == wal.MayChangeDefault {
+		return p.snapshot.OrWithheld(ctx, p.snapshot.Copyable(ctx))
+	}
+	return p.snapshot.Copyable(ctx)
 }
 
 // AdmitOption starts a push option that lists, with commas, the object ids and the
@@ -193,7 +201,7 @@ func (p *pusher) recheck(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.snapshot.Copyable(ctx))
+	changed, err := p.result.Check(ctx, p.snapshot.Live(ctx), p.copyable(ctx))
 	if p.stored != nil && (changed || !p.snapshot.Log.Intends(p.stored.Link.Key) || p.replica.Lacks(ctx, p.stored.Link.Key)) {
 		p.stored = nil
 	}

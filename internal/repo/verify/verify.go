@@ -186,11 +186,12 @@ func verifyChunk(ctx context.Context, j *jobs.Job, link bucket.Link, i int) erro
 // verifyRefs replays the events. It holds a value for each ref that they change.
 func (v *verifier) verifyRefs(ctx context.Context) error {
 	s := v.snap.State
-	files, err := v.snap.Files(ctx, s.Packs)
+	files, err := v.snap.FilesWithWithheld(ctx)
 	if err != nil {
 		return err
 	}
-	stored := storedCheck{Job: v.Job, objects: pack.NewSet(nil, files...)}
+	stored := storedCheck{Job: v.Job, objects: pack.NewSet(nil, files[:len(s.Packs)]...)}
+	dropped := storedCheck{Job: v.Job, objects: pack.NewSet(nil, files...)}
 	v.Progressf("Checking %d refs and their history", s.RefStats.Count)
 	values := make(map[string]git.ID)
 	for event, err := range history.After(ctx, s, v.Replica.ReadFile, history.Oldest(s)) {
@@ -220,7 +221,7 @@ func (v *verifier) verifyRefs(ctx context.Context) error {
 		}
 		v.found.Refs++
 	}
-	if err := cmp.Or(stored.addDropped(ctx, s), stored.flush(ctx)); err != nil {
+	if err := cmp.Or(stored.flush(ctx), dropped.addDropped(ctx, s), dropped.flush(ctx)); err != nil {
 		return err
 	}
 	for name, last := range values {
@@ -288,8 +289,8 @@ func (c *storedCheck) flush(ctx context.Context) error {
 
 // verifyPacks checks each pack against no more than the packs up to it.
 func (v *verifier) verifyPacks(ctx context.Context) error {
-	packs := v.snap.Packs
-	files, err := v.snap.Files(ctx, packs)
+	packs := v.snap.PacksWithWithheld()
+	files, err := v.snap.FilesWithWithheld(ctx)
 	if err != nil {
 		return err
 	}

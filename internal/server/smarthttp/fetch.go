@@ -112,8 +112,11 @@ func (x *exchange) fetch() error {
 			return err
 		}
 		defer x.toucher().logBases(s, request)()
-		var repo upload.Repository = x.viewOf(s)
-		serve := func(w io.Writer) error { return x.UploadPack.Serve(x.ctx, w, repo, request, s.UploadCache()) }
+		repo, cache, err := x.fetchedFrom(s, request.Wants())
+		if err != nil {
+			return err
+		}
+		serve := func(w io.Writer) error { return x.UploadPack.Serve(x.ctx, w, repo, request, cache) }
 		if request.Command != upload.CommandListRefs {
 			s.KeepObjects()
 			return serve(x.w)

@@ -1,0 +1,125 @@
+package admin_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/repo/maintain"
+	"kedge.dev/kedge/lab/e2e/testcluster"
+)
+
+// gives returns the ways by which a token gets at a commit, or at a blob of it, by their ids.
+func (w way) gives(token, repo, commit, blob string) (ways []string) {
+	s := w.c.Servers[0]
+	for name, id := range map[string]string{"fetch": commit, "fetch-blob": blob} {
+		if _, err := w.c.Init(w.t).Try(nil, "fetch", "--no-tags", testcluster.WithToken(s.URL, token)+"/"+repo+".git", id); err == nil {
+			ways = append(ways, name)
+		}
+	}
+	for _, path := range []string{"commits/" + commit, "files/secret?ref=" + commit, "diff?to=" + commit, "archive?ref=" + commit} {
+		if status, _ := s.Do(http.MethodGet, "/api/v1/repos/"+repo+"/"+path, token, nil); status == http.StatusOK {
+			ways = append(ways, path)
+		}
+	}
+	return ways
+}
+
+// allWays is how many there are.
+const allWays = 6
+
+func TestOnlyAnAdministratorReadsWhatWasDroppedAfterTheWindow(t *testing.T) {
+	w, work := forgetful(t)
+	old, commit := w.dropBranch(work)
+	blob, s := work.Git("rev-parse", "main:secret"), w.c.Servers[0]
+	writer := w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Write})
+	check := func(when, token, repo string, want int) {
+		t.Helper()
+		if got := w.gives(token, repo, commit, blob); len(got) != want {
+			t.Fatalf("%s, %s gives it by %q; want %d ways", when, repo, got, want)
+		}
+	}
+	name := func(token string) int {
+		body := fmt.Sprintf(`{"updates": [{"ref": "back", "new": %q}]}`, commit)
+		status, _ := s.Do(http.MethodPost, "/api/v1/repos/acme/web/refs", token, strings.NewReader(body))
+		return status
+	}
+	check("at first", writer, "acme/web", allWays)
+	w.run("mirror", "acme/web", old.url, "--finish")
+	w.collect("acme/web")
+	check("to a writer", writer, "acme/web", 0)
+	check("to an administrator of some refs", w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Admin, RefPrefixes: []string{"refs/heads/x"}}), "acme/web", 0)
+	if status := name(writer); status < http.StatusBadRequest || status >= http.StatusInternalServerError {
+		t.Errorf("a writer's ref to the commit gets %d; want a refusal", status)
+	}
+	w.run("repo", "fork", "acme/web", "ann/web")
+	check("in a fork", w.c.Token, "ann/web", 0)
+	if again := result[maintain.Report](w, "repo", "gc", "acme/web"); again.WrittenBytes > 4<<10 || len(again.HeldBack) > 0 {
+		t.Errorf("a second collection reports %+v; want no more than a checkpoint", again)
+	}
+
+	// The rest of its history leaves the refs too, and the server loses its disk.
+	parent := work.Git("rev-parse", "main~")
+	stranger := w.c.Init(t)
+	stranger.Commit(map[string]string{"other": "x"})
+	stranger.Git("push", "--force", w.url("acme/web"), "main")
+	w.collect("acme/web")
+	s.Stop()
+	s.Wipe()
+	s.Start()
+	w.run("verify", "acme/web")
+	check("to an administrator", w.c.Token, "acme/web", allWays)
+	if got := w.gives(writer, "acme/web", parent, work.Git("rev-parse", "main:a")); len(got) > 0 {
+		t.Errorf("a writer gets the dropped value's parent by %q", got)
+	}
+
+	if status := name(w.c.Token); status >= http.StatusMultipleChoices {
+		t.Fatalf("an administrator's ref to the commit gets %d", status)
+	}
+	check("once it is back", writer, "acme/web", allWays)
+	w.collect("acme/web")
+	w.run("verify", "acme/web")
+	check("once it is back and collected", writer, "acme/web", allWays)
+}
+
+func TestWithheldValuesOutlastAnUndeleteAndACopyButNoPurge(t *testing.T) {
+	w, work := forgetful(t)
+	old, commit := w.dropBranch(work)
+	blob, reader := work.Git("rev-parse", "main:secret"), w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})
+	work.Git("reset", "--hard", "main~")
+	other := work.Commit(map[string]string{"secret": "harmless"}).String()
+	otherBlob := work.Git("rev-parse", "main:secret")
+	for _, refspec := range []string{other + ":refs/heads/other", ":other"} {
+		work.Git("push", old.dir, refspec)
+		w.run("mirror", "acme/web", old.url)
+	}
+	check := func(when string, want ...int) {
+		t.Helper()
+		w.run("verify", "acme/web")
+		got := fmt.Sprint([]int{
+			len(w.gives(reader, "acme/web", commit, blob)) + len(w.gives(reader, "acme/web", other, otherBlob)),
+			len(w.gives(w.c.Token, "acme/web", commit, blob)), len(w.gives(w.c.Token, "acme/web", other, otherBlob)),
+		})
+		if got != fmt.Sprint(want) {
+			t.Fatalf("%s, a reader has %s ways to the two values, and an administrator to each; want %v", when, got, want)
+		}
+	}
+	w.collect("acme/web")
+	copied := "file://" + t.TempDir()
+	for _, command := range [][]string{{"bucket", "copy", w.c.Bucket, copied, "--work-dir", t.TempDir()}, {"verify", "acme/web", "--bucket", copied}} {
+		if said, err := w.c.Kedge(command...); err != nil {
+			t.Fatal(said, err)
+		}
+	}
+	w.run("repo", "delete", "acme/web")
+	w.run("repo", "undelete", "acme/web")
+	w.collect("acme/web")
+	check("after an undelete", 0, allWays, allWays)
+	w.run("repo", "purge", "acme/web", blob, "--forget-deleted")
+	check("after a purge", 0, 0, allWays)
+	w.run("mirror", "acme/web", "--forget-dropped")
+	w.collect("acme/web")
+	check("once they are forgotten", 0, 0, 0)
+}
