@@ -59,6 +59,16 @@ func ParsePatch(ctx context.Context, text string) (Patch, error) {
 	return files, nil
 }
 
+// Copied returns, as edits with only a path, the files that the patch reads and does not change.
+func (p Patch) Copied() (sources []Edit) {
+	for _, f := range p {
+		if f.IsCopy {
+			sources = append(sources, Edit{Path: f.OldName})
+		}
+	}
+	return sources
+}
+
 // Files is where a patch reads those that it changes.
 type Files interface {
 	Reader

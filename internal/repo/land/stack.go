@@ -332,12 +332,8 @@ func (k *stack) mergeOrSquash(d *draft, o *order, p parting) (result outcome, _ 
 }
 
 func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
-	if !c.Base.IsZero() {
-		paths, err := compose.Conflicts(d, c.Base, k.tip.Tree, c.Edits)
-		if err == nil && len(paths) > 0 {
-			c.Edits, err = k.patchAgain(d, c, paths)
-		}
-		if err != nil {
+	if !c.Base.IsZero() && c.Base != k.tip.Tree {
+		if c.Edits, err = k.editsAtTip(d, c); err != nil {
 			return next, err
 		}
 	}
@@ -348,14 +344,19 @@ func (k *stack) edit(d *draft, c Change) (next commitAt, err error) {
 	return d.addCommit(next)
 }
 
-// patchAgain returns the edits of a change, some of whose paths differ from its base's.
-func (k *stack) patchAgain(d *draft, c Change, paths []string) ([]compose.Edit, error) {
-	if c.Patch == "" {
-		return nil, conflict(paths)
+// editsAtTip returns the edits of a change whose base is not the tip. A patch is applied again if any path that it reads or writes differs.
+func (k *stack) editsAtTip(d *draft, c Change) (_ []compose.Edit, err error) {
+	var patch compose.Patch
+	if c.Patch != "" {
+		if patch, err = compose.ParsePatch(k.ctx, c.Patch); err != nil {
+			return nil, err
+		}
 	}
-	patch, err := compose.ParsePatch(k.ctx, c.Patch)
-	if err != nil {
-		return nil, err
+	paths, err := compose.Conflicts(d, c.Base, k.tip.Tree, slices.Concat(c.Edits, patch.Copied()))
+	if err != nil || len(paths) == 0 {
+		return c.Edits, err
+	} else if c.Patch == "" {
+		return nil, conflict(paths)
 	}
 	edits, err := patch.Edits(k.ctx, d, k.tip.Tree)
 	if errors.Is(err, compose.ErrPatch) {
