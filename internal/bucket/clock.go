@@ -23,6 +23,20 @@ func LaterClock(b Bucket, own func() time.Time) func() time.Time {
 	}
 }
 
+// StoreClock returns a clock that tells the store's time, or own's while that is not known.
+func StoreClock(b Bucket, own func() time.Time) func() time.Time {
+	store, ok := As[Clock](b)
+	if !ok {
+		return own
+	}
+	return func() time.Time {
+		if reached := store.Reached(); !reached.IsZero() {
+			return reached
+		}
+		return own()
+	}
+}
+
 // clockLag is how far [Clock.Reached] may be behind the store's clock: a reply's date is in whole seconds, and takes a while to arrive.
 const clockLag = 2 * time.Second
 

@@ -277,7 +277,8 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
 		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: s.served.IsRehearsal(), TempDir: s.cache.TempDir,
-		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Now: s.Now, Log: s.Log, Metrics: s.metrics,
+		Bucket: s.bucket, Replicas: s.replicas, Peers: s.cluster, AllowPrivate: s.WebhookPrivate, Log: s.Log, Metrics: s.metrics,
+		Now: s.Now, StoreNow: bucket.StoreClock(s.bucket, s.Now),
 	})
 	replicas.Store(s.replicas)
 	s.console = console.New(console.Config{

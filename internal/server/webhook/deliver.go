@@ -218,12 +218,28 @@ func (s *Service) post(hook wal.Hook, body *io.SectionReader) (err error) {
 	if err != nil {
 		return fmt.Errorf("the hook must be made again, since its secret is %w", err)
 	}
+	err = s.postDated(hook.URL, secret, s.config.Now(), body)
+	// A receiver refuses a signature whose date is minutes off, and either clock may be the wrong one.
+	if errors.Is(err, errRefused) && s.config.StoreNow != nil {
+		if other := s.config.StoreNow(); other.Sub(s.config.Now()).Abs() > maxClockGap {
+			return s.postDated(hook.URL, secret, other, body)
+		}
+	}
+	return err
+}
+
+// Clocks that are within maxClockGap of each other pass or fail together.
+const maxClockGap = time.Minute
+
+var errRefused = errors.New("the endpoint answered")
+
+func (s *Service) postDated(address, secret string, date time.Time, body *io.SectionReader) error {
 	open := func() io.ReadCloser { return io.NopCloser(io.NewSectionReader(body, 0, body.Size())) }
-	signature, err := sign(secret, s.config.Now().Unix(), open())
+	signature, err := sign(secret, date.Unix(), open())
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, hook.URL, open())
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, address, open())
 	if err != nil {
 		return err
 	}
@@ -241,7 +257,7 @@ func (s *Service) post(hook wal.Hook, body *io.SectionReader) (err error) {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes)
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the endpoint answered %d", response.StatusCode)
+		return fmt.Errorf("%w %d", errRefused, response.StatusCode)
 	}
 	return nil
 }

@@ -80,8 +80,10 @@ type Config struct {
 	// Rehearsal says that the hooks' receivers are another cluster's. Every post then fails, unsent.
 	Rehearsal bool
 	Now       func() time.Time
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// StoreNow, unless nil, is the store's clock.
+	StoreNow func() time.Time
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // A Service is one server's sender.
