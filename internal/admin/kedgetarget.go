@@ -335,9 +335,18 @@ func (k *kedgeTarget) sendLFS(ctx context.Context, objects pointers) error {
 	if _, err := k.confirm(ctx); err != nil {
 		return err
 	}
-	return transferEach(ctx, objects, func(ctx context.Context, oid string) error {
+	err := transferEach(ctx, objects, func(ctx context.Context, oid string) error {
 		path := k.Mirror.cache.path(lfsPath(oid))
 		_, err := k.sender.sendLFSObject(ctx, path, objects[oid])
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	// A gateway may have answered an upload with a page of its own.
+	absent, err := k.wantsLFS(ctx, objects)
+	if len(absent) > 0 {
+		return fmt.Errorf("the upload of the LFS object %s was %w: it was answered, but not stored", absent[0], errInterrupted)
+	}
+	return err
 }

@@ -40,7 +40,7 @@ func (r *Remote) send(ctx context.Context, method, path string, header http.Head
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(file.Outer())), nil }
 	}
 	answer, err := redirect.Do(r.HTTP, request)
-	if err != nil || answer.StatusCode == http.StatusOK {
+	if err != nil || answer.StatusCode == http.StatusOK || (answer.StatusCode == http.StatusPartialContent && header.Get("Range") != "") {
 		return answer, err
 	}
 	defer answer.Body.Close()

@@ -77,7 +77,9 @@ func retry(ctx context.Context, progress func(string), workDone func() int, atte
 	}
 }
 
-var hostDown = regexp.MustCompile(`returned error: (5\d\d|429)|Failed to connect|Could not resolve host|Connection (refused|reset|timed out)`)
+// hostDown matches what Git says if it gets no connection, or one ends before its answer has.
+var hostDown = regexp.MustCompile(`returned error: (5\d\d|429)|Failed to connect|Could not resolve host|Connection (refused|reset|timed out|closed)|` +
+	`early EOF|unexpected disconnect|Empty reply from server|transfer closed|RPC failed; (curl \d+|HTTP (5\d\d|429))`)
 
 // isHostDown reports whether Git has failed for want of an answer.
 func isHostDown(err error) bool {

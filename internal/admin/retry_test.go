@@ -16,3 +16,19 @@ func TestPushThatIsRefusedInAnOutageIsTriedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestHostThatBreaksOffCountsAsDown(t *testing.T) {
+	for said, want := range map[string]bool{
+		"error: RPC failed; curl 18 transfer closed with outstanding read data remaining\nfatal: early EOF": true,
+		"fatal: unable to access 'http://host/a.git/': Empty reply from server":                             true,
+		"fetch-pack: unexpected disconnect while reading sideband packet":                                   true,
+		"error: RPC failed; HTTP 502 curl 22 The requested URL returned error: 502":                         true,
+		"error: RPC failed; HTTP 403 curl 22 The requested URL returned error: 403":                         false,
+		"fatal: Authentication failed for 'http://host/a.git/'":                                             false,
+		"fatal: repository 'http://host/a.git/' not found":                                                  false,
+	} {
+		if got := isHostDown(&gitError{said: said}); got != want {
+			t.Errorf("%q: the host counts as down: %t; want %t", said, got, want)
+		}
+	}
+}
