@@ -265,6 +265,9 @@ func (g *Grant) excess(child *Grant) string {
 	return ""
 }
 
+// maxYear is the last that a time in JSON can have. An exp in milliseconds is far beyond it.
+const maxYear = 9999
+
 // check refuses a grant that is incomplete or malformed.
 func (g *Grant) check() error {
 	switch {
@@ -278,6 +281,8 @@ func (g *Grant) check() error {
 		return errors.New("no access level")
 	case g.Expires.IsZero():
 		return errors.New("no expiry")
+	case g.Expires.UTC().Year() > maxYear:
+		return fmt.Errorf("it expires after the year %d: give exp in Unix seconds", maxYear)
 	case max(len(g.ID), len(g.Subject), len(g.Agent)) > maxNameBytes:
 		return fmt.Errorf("id, subject or agent longer than %d bytes", maxNameBytes)
 	case len(g.Parents) > MaxParents:

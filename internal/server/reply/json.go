@@ -24,6 +24,8 @@ func WriteJSON(w io.Writer, value any) error {
 // JSON sends a value as the whole answer.
 func (w *Writer) JSON(status int, contentType string, value any) error {
 	w.Header().Set("Content-Type", contentType)
-	w.WriteHeader(status)
+	// The status waits for the first bytes, so that a value which cannot be written can still become an error.
+	w.status = status
+	defer func() { w.status = 0 }()
 	return w.Gather(func(out *bufio.Writer) error { return WriteJSON(out, value) })
 }

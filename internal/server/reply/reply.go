@@ -15,6 +15,8 @@ type Writer struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	begun   bool
+	// status, unless zero, is to be sent with the first bytes.
+	status int
 }
 
 // NewWriter returns a Writer whose answer has not begun.
@@ -24,6 +26,9 @@ func NewWriter(w http.ResponseWriter) *Writer {
 
 // Write sends part of the answer.
 func (w *Writer) Write(p []byte) (int, error) {
+	if !w.begun && w.status != 0 {
+		w.WriteHeader(w.status)
+	}
 	w.begun = true
 	return w.ResponseWriter.Write(p)
 }
