@@ -18,7 +18,9 @@ func TestNoChangeThatWasMadeIsCalledRefused(t *testing.T) {
 		return k.Commit(ctx, repo, client.Commit{Branch: branch, Message: "m", Files: []client.File{{Path: path, Content: []byte{}}}})
 	}
 	changes := map[string]func(k *client.Client, repo, tip string) (client.Committed, error){
-		"commit": func(k *client.Client, repo, _ string) (client.Committed, error) { return commit(k, repo, "main", "new") },
+		"commit": func(k *client.Client, repo, _ string) (client.Committed, error) {
+			return commit(k, repo, "main", "new")
+		},
 		"land": func(k *client.Client, repo, _ string) (client.Committed, error) {
 			return k.Land(ctx, repo, client.Landing{Source: "topic", Target: "main"})
 		},

@@ -28,20 +28,25 @@ func TestStalledWriteOfWhatWasSeenHoldsUpNoRequest(t *testing.T) {
 	checkSame(t, c, work, s.Remote("acme/web"))
 }
 
-func TestServerWhoseDiskTakesNoFileIsGivenNoJob(t *testing.T) {
+func TestServerWhoseDiskTakesNoFileIsGivenNoWork(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	healthy, broken := c.Servers[0], c.Servers[1]
-	testcluster.Eventually(t, "a file takes the folder's place", func() bool {
+	work, round := seed(t, c, healthy.Remote("acme/web"), files{"a": "1"}), 0
+	commitsAny := func() bool {
+		swaps := func() float64 { return broken.Metric("kedge_storage_requests_total", `"swap"`) }
+		before := swaps()
+		round++
+		for i := range 8 {
+			work.Git("push", healthy.Remote(fmt.Sprint("acme/r", i)), fmt.Sprint("main:refs/heads/b", round))
+		}
+		return swaps() > before
+	}
+	testcluster.Eventually(t, "the second server commits for some repository", commitsAny)
+	testcluster.Eventually(t, "a file takes its folder's place", func() bool {
 		broken.Wipe()
 		return os.WriteFile(broken.Cache, nil, 0o600) == nil
 	})
-	testcluster.Eventually(t, "the broken server says so", func() bool { return !broken.Ready() })
-	for i := range 6 {
-		name := fmt.Sprint("acme/r", i)
-		seed(t, c, healthy.Remote(name), files{"a": noise(2 << 20)})
-		testcluster.Eventually(t, "the healthy server collects "+name, func() bool {
-			_, err := c.Kedge("repo", "gc", name, "--server", healthy.URL, "--token", c.Token)
-			return err == nil
-		})
-	}
+	testcluster.Eventually(t, "it commits for none", func() bool { return !commitsAny() })
+	broken.Wipe()
+	testcluster.Eventually(t, "it commits again once it is mended", commitsAny)
 }
