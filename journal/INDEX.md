@@ -271,6 +271,7 @@
 1. [The rebuilt mirror could rewind another host's `main`, and finish with nothing](bugs/fixed/faults-of-the-rebuilt-mirror.md)
 1. [One or two connections that ended let a write go unchecked](bugs/fixed/few-closed-connections-end-the-check.md)
 1. [A slow sweep took files that had come back to their owner and been forked](bugs/fixed/files-come-back-behind-a-sweep.md)
+1. [A mirror took a gateway's page for a stored LFS object](bugs/fixed/finish-takes-a-page-for-an-lfs-upload.md)
 1. [`--force` overwrote work that it was not given for](bugs/fixed/force-reaches-another-repository.md)
 1. [`'*' --force` deleted a copy with a push that had just arrived](bugs/fixed/forced-copy-anew-deletes-a-new-push.md)
 1. [`--finish --force` overwrote a name that had been cut over](bugs/fixed/forced-finish-overwrites-beside-a-narrow-mirror.md)
@@ -428,6 +429,7 @@
 1. [A revocation does not count a draining server that is cut off](bugs/fixed/draining-server-not-counted.md)
 1. [A dry run passed where the landing was refused](bugs/fixed/dry-run-passes-a-queue.md)
 1. [A new log began over the lost index of an erased repository](bugs/fixed/erased-repository-loses-its-index.md)
+1. [An error was sent with the status of a success](bugs/fixed/error-is-sent-as-a-success.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
 1. [`--finish` failed beside the follower of many repositories](bugs/fixed/finish-fails-beside-follower.md)
@@ -506,6 +508,7 @@
 1. [A push could miss an object in its own pack, when the disk gave another pack's index](bugs/fixed/push-reads-another-packs-index.md)
 1. [A push that moves no ref applied twice](bugs/fixed/push-that-moves-no-ref-applies-twice.md)
 1. [An undo of a waiting change was called landed](bugs/fixed/queued-undo-is-called-landed.md)
+1. [A patch that raced other commits copied a stale file](bugs/fixed/racing-patch-copies-a-stale-file.md)
 1. [A range of a damaged LFS object was served](bugs/fixed/range-of-a-damaged-lfs-object.md)
 1. [A store that mishandled a range of the index was not refused](bugs/fixed/ranges-of-the-index.md)
 1. [After a recovery, `mirror --push` undid a rollback on the other host](bugs/fixed/recovery-undoes-a-rollback.md)
@@ -801,6 +804,7 @@
 1. [The copy deleted a revocation's key that the source had lost](bugs/fixed/copy-prunes-a-lost-revocation.md)
 1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
 1. [A history of many landings could not be paged through the guide's proxies](bugs/fixed/cursor-too-long-for-proxies.md)
+1. [One broken LFS download ended an export or a mirror](bugs/fixed/cut-lfs-download-ends-with-one-byte.md)
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
 1. [A damaged LFS object in an alternate stopped an import](bugs/fixed/damaged-alternate-stops-an-import.md)
 1. [An empty file in a mirror's cache stopped it for good](bugs/fixed/damaged-cache-stops-a-mirror.md)
@@ -830,6 +834,7 @@
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
 1. [One flipped bit in the format level stopped the whole backup](bugs/fixed/flipped-level-stops-the-copy.md)
+1. [A following mirror exited if its source restarted in the first pass](bugs/fixed/follower-exits-when-its-source-restarts.md)
 1. [An idle fork was merged for ever](bugs/fixed/fork-merges-for-ever.md)
 1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
@@ -1020,6 +1025,7 @@
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)
 1. [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bugs/fixed/webhook-starvation.md)
+1. [One wrong clock stopped webhooks](bugs/fixed/wrong-clock-stops-webhooks.md)
 1. [Routine collection found nothing while the default branch kept getting large files](bugs/fixed/young-segments-stop-collection.md)
 1. [A zone that starts all at once has the store throttle everyone](bugs/fixed/zone-returns-at-once.md)
 
