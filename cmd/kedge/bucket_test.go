@@ -105,12 +105,15 @@ func (s story) field(path, name string) string {
 	return "1"
 }
 
-func (s story) run(st step, where ...string) error {
-	words := strings.NewReplacer(
+func (s story) words(st step) []string {
+	return strings.Fields(strings.NewReplacer(
 		"OWNER", s.owner, "WORK", s.work.Dir, "RECEIVER", s.receiver, "TOKEN", s.token, "FOLDER", s.TempDir(),
 		"TIP", s.work.Git("rev-parse", "topic"), "HOOK", s.field("repos/OWNER/web/hooks", "id"), "NOW", s.field("repos/OWNER/web", "position"),
-	).Replace(st.command + " " + st.arguments)
-	_, err := s.c.Kedge(slices.Concat(strings.Fields(words), where, []string{"--work-dir", s.TempDir()})...)
+	).Replace(st.command + " " + st.arguments))
+}
+
+func (s story) run(st step, where ...string) error {
+	_, err := s.c.Kedge(slices.Concat(s.words(st), where, []string{"--work-dir", s.TempDir()})...)
 	if err != nil && slices.Contains(where, "--bucket") && strings.Contains(err.Error(), unheard(len(s.c.Servers)).Error()) {
 		return nil // The revocation is stored, and the command can ask no server.
 	}
