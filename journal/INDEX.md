@@ -372,6 +372,7 @@
 1. [The sweep deleted keys that Kedge had not written](bugs/fixed/sweep-deletes-foreign-keys.md)
 1. [A sweep that was paused missed a fork of a fork](bugs/fixed/sweep-misses-a-fork-of-a-fork.md)
 1. [A running sweep deletes a deleted fork's files though `repair` has succeeded](bugs/fixed/sweep-undoes-a-repair.md)
+1. [A tracked LFS pointer was acknowledged without its object, in three ways](bugs/fixed/tracked-pointer-without-its-object.md)
 1. [An undelete that was cut off left a fork that its parent's purge destroyed](bugs/fixed/undelete-cut-off.md)
 1. [An undelete or a fork ended the guard of pruned refs](bugs/fixed/undelete-forgets-shortened-listings.md)
 1. [An undelete just after the raise to level 7 drops its history](bugs/fixed/undelete-just-after-raise-drops-history.md)

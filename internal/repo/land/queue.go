@@ -240,10 +240,14 @@ func (k *step) turnsOf(waits []wal.Wait) iter.Seq[turn] {
 
 func (k *step) stackOn(commit git.ID) (*stack, error) {
 	made, err := k.newStackOn(k.ctx, k.snapshot, k.queue.Branch, commit)
-	if err == nil && k.thorough {
+	if err != nil {
+		return nil, err
+	}
+	made.target = k.target
+	if k.thorough {
 		made.check = k.checker(k.ctx, k.target)
 	}
-	return made, err
+	return made, nil
 }
 
 // add decides one change. Only what the branch itself says of it is final, since the chain may yet fail.

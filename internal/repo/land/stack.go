@@ -51,6 +51,8 @@ type stack struct {
 	start walk.Ranked
 	// check, unless nil, is given all the stack's objects each time that a landing adds some.
 	check func(uploaded *pack.Set, objects []object, tip git.ID) error
+	// target is nil in a trial, which checks its LFS objects itself.
+	target push.Target
 
 	// tip is zero if the branch does not exist.
 	tip commitAt
@@ -188,6 +190,9 @@ func (k *stack) add(o *order) error {
 	}
 	if err == nil {
 		err = d.collect(tip.id)
+	}
+	if err == nil {
+		err = k.requireLFSAgain(d, o, tip.id)
 	}
 	uploaded, links := k.uploaded, d.uploaded != nil && tip.id != k.tip.id
 	if links && uploaded == nil {

@@ -146,6 +146,7 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 		}
 	}()
 	target := &at{Target: k.replica, snapshot: s}
+	stack.target = target
 	if k.thorough {
 		stack.check = k.checker(ctx, target)
 	}

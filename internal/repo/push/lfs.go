@@ -100,7 +100,11 @@ func (a *Addition) RequireLFS(ctx context.Context, t Target, s *replica.Snapshot
 	if slices.Contains(options, AllowMissingLFSOption) {
 		return nil
 	}
-	paths, err := a.addNewlyTracked(ctx)
+	var paths map[git.ID]string
+	var err error
+	if len(s.Packs) > 0 { // A first push may be a long history, in which every pointer is new.
+		paths, err = a.addNewlyTracked(ctx)
+	}
 	if err != nil || len(a.Pointers) == 0 {
 		return err
 	}

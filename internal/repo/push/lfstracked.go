@@ -14,22 +14,26 @@ import (
 
 // A pointer that is stored already needs its object once Git LFS begins to track it: by a new rule, by a move to a path that
 // a rule covers, or by the end of a .lfsconfig. One that was tracked before is let be, so that a history whose
-// objects are lost can still be merged and renamed. So each tip is compared with the stored commits that the change is built on.
+// objects are lost can still be merged and renamed. So each new commit is compared with the stored ones that the change is built on.
 
-// maxTrackingSteps bounds the entries of trees that those comparisons read. What lies beyond is let in, or a huge tree could get no new rule.
-const maxTrackingSteps = 1 << 18
-
-// ErrSearchTooLarge ends those comparisons, and refuses nothing. [Addition.Objects] may return it.
-var ErrSearchTooLarge = errors.New("too many trees to search for LFS pointers")
+const (
+	// maxTrackingSteps bounds the entries of trees that those comparisons read, since each of many small commits
+	// can change the rules for millions of paths. A change that needs more is refused.
+	maxTrackingSteps = 1 << 23
+	// newTreeReads is how often a new tree may be read for nothing, so that no history is too long.
+	newTreeReads = 4
+)
 
 // A tracking is the state of those comparisons.
 type tracking struct {
 	*Addition
 	ctx   context.Context
 	steps int
-	// sides has those of commits, and oids those of the pointers that have been met.
+	// sides has those of the bases, and oids those of the pointers that have been met.
 	sides map[git.ID]side
 	oids  map[git.ID]string
+	// newTrees has those that have been read.
+	newTrees map[git.ID]bool
 }
 
 // A side is one folder of a commit. Its tree is zero if there is none, or if the commit keeps its objects elsewhere.
@@ -40,29 +44,56 @@ type side struct {
 
 // addNewlyTracked adds such pointers to the new ones, and returns a path of each.
 func (a *Addition) addNewlyTracked(ctx context.Context) (map[git.ID]string, error) {
-	t := &tracking{Addition: a, ctx: ctx, sides: map[git.ID]side{}, oids: map[git.ID]string{}}
-	all := map[git.ID]string{}
+	t := &tracking{Addition: a, ctx: ctx, sides: map[git.ID]side{}, oids: map[git.ID]string{}, newTrees: map[git.ID]bool{}}
 	bases, err := t.bases()
 	mayTrack := a.HasRules || len(a.Pointers) > 0
 	for i := 0; err == nil && !mayTrack && i < len(bases); i++ { // Nothing that is new shows the removal of a .lfsconfig.
 		mayTrack, err = t.keepsElsewhere(bases[i])
 	}
-	for i := 0; err == nil && mayTrack && i < len(a.Commits); i++ {
-		if !a.Tips[a.Commits[i]] {
-			continue
-		}
+	if err != nil || !mayTrack {
+		return nil, err
+	}
+	commits, err := t.commitsToCompare()
+	all := map[git.ID]string{}
+	for i := 0; err == nil && i < len(commits); i++ {
 		var paths map[git.ID]string
-		if paths, err = t.trackedOnlyIn(a.Commits[i], bases); err == nil {
-			maps.Copy(all, paths)
-		}
+		paths, err = t.trackedOnlyIn(commits[i], bases)
+		maps.Copy(all, paths)
 	}
 	for pointer := range all {
 		a.Pointers[pointer] = t.oids[pointer]
 	}
-	if errors.Is(err, ErrSearchTooLarge) || errors.Is(err, attributes.ErrTooLarge) {
-		err = nil
-	}
 	return all, err
+}
+
+// commitsToCompare returns the new tips, and each other new commit that tracks a stored pointer which its first parent does not.
+// A tip that has its objects elsewhere speaks for the history too.
+func (t *tracking) commitsToCompare() (commits []git.ID, _ error) {
+	commits = slices.DeleteFunc(slices.Clone(t.Commits), func(id git.ID) bool { return !t.Tips[id] })
+	for _, tip := range commits {
+		if elsewhere, err := t.keepsElsewhere(tip); elsewhere || err != nil {
+			return commits, err
+		}
+	}
+	for _, id := range t.Commits {
+		if t.Tips[id] {
+			continue
+		}
+		commit, err := t.commit(id)
+		if err != nil {
+			return nil, err
+		}
+		var parent git.ID
+		if len(commit.Parents) > 0 {
+			parent = commit.Parents[0]
+		}
+		if paths, err := t.trackedOnlyIn(id, []git.ID{parent}); err != nil {
+			return nil, err
+		} else if len(paths) > 0 {
+			commits = append(commits, id)
+		}
+	}
+	return commits, nil
 }
 
 // bases returns the stored commits that the new ones, and the origins, are or are built on. If there are none, it has the zero ID.
@@ -101,7 +132,7 @@ func (t *tracking) commit(id git.ID) (none git.Commit, _ error) {
 	if (err == nil && kind != git.TypeCommit) || (errors.Is(err, pack.ErrMissing) && slices.Contains(t.Origins, id)) {
 		return none, nil
 	}
-	if err := cmp.Or(err, t.step(1)); err != nil {
+	if err := cmp.Or(err, t.step(0)); err != nil {
 		return none, err
 	}
 	return git.ParseCommit(body)
@@ -110,9 +141,10 @@ func (t *tracking) commit(id git.ID) (none git.Commit, _ error) {
 func (t *tracking) step(steps int) error {
 	t.steps += steps
 	if t.steps > maxTrackingSteps {
-		return ErrSearchTooLarge
+		return refuse(AllUpdates, "the change applies new rules of Git LFS to too many files for their objects to be checked; "+
+			"send fewer commits at a time, or give the option %s", AllowMissingLFSOption)
 	}
-	return t.spend(t.ctx, len(t.sides)+len(t.oids))
+	return t.spend(t.ctx, len(t.sides)+len(t.oids)+len(t.newTrees)/4)
 }
 
 func (t *tracking) keepsElsewhere(id git.ID) (bool, error) {
@@ -134,8 +166,12 @@ func (t *tracking) sideOf(id git.ID) (side, error) {
 	if elsewhere, err := t.saysElsewhere(commit.Tree); elsewhere || err != nil {
 		return side{}, err
 	}
-	t.sides[id] = side{commit.Tree, attributes.New(t.ctx, t.Objects, commit.Tree, "filter")}
-	return t.sides[id], nil
+	s := side{commit.Tree, attributes.New(t.ctx, t.Objects, commit.Tree, "filter")}
+	isNew, err := t.IsNew(id)
+	if !isNew {
+		t.sides[id] = s
+	}
+	return s, err
 }
 
 // trackedOnlyIn returns a path of each stored pointer that a commit tracks, and none of some others does.
@@ -169,38 +205,44 @@ func (t *tracking) compare(ours, theirs side, at place, found map[git.ID]string)
 	if ours.tree.IsZero() || (at.sameRules && ours.tree == theirs.tree) {
 		return nil
 	}
-	own, err := t.entries(ours.tree)
+	own, err := t.read(ours.tree)
+	other := own
+	if err == nil && theirs.tree != ours.tree {
+		other, err = t.read(theirs.tree)
+	}
 	if err != nil {
 		return err
 	}
-	other, err := t.entries(theirs.tree)
-	if err != nil {
-		return err
-	}
-	ownRules := own[attributes.FileName]
-	at.sameRules = at.sameRules && ownRules.ID == other[attributes.FileName].ID
-	if !at.mayTrack && ownRules.Mode.Type() == git.TypeBlob {
-		rules, err := t.readSmall(ownRules.ID, maxLFSRulesBytes)
+	h := ours.tree.Hash()
+	ownRules := fileNamed(h, own, attributes.FileName)
+	at.sameRules = at.sameRules && ownRules == fileNamed(h, other, attributes.FileName)
+	if !at.mayTrack && !ownRules.IsZero() {
+		rules, err := t.readSmall(ownRules, maxLFSRulesBytes)
 		if err != nil {
 			return err
 		}
-		at.mayTrack = git.MayTrackLFS(rules)
+		at.mayTrack = rules == nil || git.MayTrackLFS(rules) // One that is too long to read here may.
 	}
-	for _, name := range slices.Sorted(maps.Keys(own)) {
-		e, before := own[name], side{rules: theirs.rules}
-		unchanged := e.ID == other[name].ID
+	others := git.IterTree(h, other)
+	hasOther := others.Next()
+	for it := git.IterTree(h, own); it.Next(); {
+		e, before := it.Entry, side{rules: theirs.rules}
+		for hasOther && others.Entry.Compare(e) < 0 {
+			hasOther = others.Next()
+		}
+		if hasOther && others.Entry.Compare(e) == 0 {
+			before.tree = others.Entry.ID
+		}
+		unchanged := e.ID == before.tree
 		switch {
+		case unchanged && at.sameRules:
 		case e.Mode.Type() == git.TypeTree:
-			if other[name].Mode.Type() == git.TypeTree {
-				before.tree = other[name].ID
-			}
-			err = t.compare(side{e.ID, ours.rules}, before, place{at.path + name + "/", at.sameRules, at.mayTrack}, found)
-		case !at.mayTrack || (unchanged && at.sameRules):
-		case e.Mode.Type() == git.TypeBlob && e.Mode.Canonical() != git.ModeSymlink:
+			err = t.compare(side{e.ID, ours.rules}, before, place{at.path + string(e.Name) + "/", at.sameRules, at.mayTrack}, found)
+		case at.mayTrack && e.Mode.Type() == git.TypeBlob && e.Mode.Canonical() != git.ModeSymlink:
 			if !unchanged {
 				before.rules = nil
 			}
-			err = t.compareFile(e.ID, at.path+name, ours.rules, before.rules, found)
+			err = t.compareFile(e.ID, at.path+string(e.Name), ours.rules, before.rules, found)
 		}
 		if err != nil {
 			return err
@@ -214,10 +256,10 @@ func (t *tracking) compareFile(id git.ID, path string, ours, theirs *attributes.
 	if isNew, err := t.IsNew(id); isNew || err != nil {
 		return err
 	}
-	if is, err := tracks(ours, path); !is || err != nil {
+	if is, err := tracks(ours, path, true); !is || err != nil {
 		return err
 	}
-	if was, err := tracks(theirs, path); was || err != nil {
+	if was, err := tracks(theirs, path, false); was || err != nil {
 		return err
 	}
 	body, err := t.readSmall(id, git.LFSPointerBytes)
@@ -228,22 +270,35 @@ func (t *tracking) compareFile(id git.ID, path string, ours, theirs *attributes.
 	return err
 }
 
-func tracks(rules *attributes.Tree, path string) (bool, error) {
+// tracks returns inDoubt for rules that take too much work.
+func tracks(rules *attributes.Tree, path string, inDoubt bool) (bool, error) {
 	if rules == nil {
 		return false, nil
 	}
 	values, err := rules.Of(path)
+	if errors.Is(err, attributes.ErrTooLarge) {
+		return inDoubt, nil
+	}
 	return err == nil && values[0].Text() == "lfs", err
 }
 
-func (t *tracking) entries(id git.ID) (map[string]git.TreeEntry, error) {
-	entries := map[string]git.TreeEntry{}
+// read returns the body of a tree, or nothing for the zero ID.
+func (t *tracking) read(id git.ID) ([]byte, error) {
 	if id.IsZero() {
-		return entries, nil
+		return nil, nil
 	}
 	_, tree, err := t.Objects.Read(id)
-	for it := git.IterTree(id.Hash(), tree); err == nil && len(entries) <= maxTrackingSteps && it.Next(); {
-		entries[string(it.Entry.Name)] = it.Entry
+	if err != nil {
+		return nil, err
 	}
-	return entries, cmp.Or(err, t.step(1+len(entries)))
+	steps := 1
+	for it := git.IterTree(id.Hash(), tree); it.Next(); {
+		steps++
+	}
+	isNew, err := t.IsNew(id)
+	if isNew && !t.newTrees[id] {
+		t.newTrees[id] = true
+		steps -= newTreeReads * steps
+	}
+	return tree, cmp.Or(err, t.step(steps))
 }
