@@ -2,7 +2,7 @@
 
 Topic: the log.
 
-2027-01-09. This stands.
+2027-01-09. This stands. Where there is no row, [a copy is now known by making it again](../bugs/fixed/landing-without-a-record-lands-again.md).
 
 ## The problem
 

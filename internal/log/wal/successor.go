@@ -14,8 +14,8 @@ import (
 // A row says only that one commit stands for another, which stays true in a fork and after any
 // force-push or restore. A commit has landed on whichever branch has one of its successors in its history.
 
-// maxCopiedSuccessors bounds the rows that a fork carries in its entry, if it does not share its parent's tables.
-const maxCopiedSuccessors = 256
+// maxCopiedSuccessors bounds the rows that a fork carries in its entry, if it does not share its parent's tables. A landed commit has two.
+const maxCopiedSuccessors = 512
 
 // A Successor is a commit that a landing has made in place of some of its source's.
 type Successor struct {

@@ -1,9 +1,12 @@
 package land
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
@@ -137,4 +140,40 @@ func TestAnOwnersLinesDisplaceOnlyItsOwn(t *testing.T) {
 	if kept.kept[victim] == nil || len(kept.kept) != maxLines {
 		t.Errorf("want the victim's line among %d, got %v", maxLines, kept.kept)
 	}
+}
+
+// The rival stands for a question whose read of the bucket hangs.
+func TestASlowReadOfALineHoldsUpOnlyThoseWhoNeedIt(t *testing.T) {
+	p := grow(t, rand.New(rand.NewPCG(1, 0)), 20, 1<<30)
+	objects, tip := p.objects[19], p.values[19]
+	l := newLine(tip, maxSteps)
+	must(l.has(t.Context(), objects, tip, p.values[10]))
+	if !l.step(&question{value: tip, commit: p.values[0]}, readCommit{}, make(chan struct{})) {
+		t.Fatal("the rival has nothing to read")
+	}
+	if !must(l.has(t.Context(), objects, tip, p.values[15])) {
+		t.Error("the line lacks one of its values")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := l.has(ctx, objects, tip, p.values[0]); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v; want the wait to end with its request", err)
+	}
+}
+
+func TestQuestionsOfALineAgreeWhenTheyAreAskedAtOnce(t *testing.T) {
+	p := grow(t, rand.New(rand.NewPCG(2, 0)), 300, 1<<30)
+	l := newLine(p.values[299], maxSteps)
+	var group sync.WaitGroup
+	for at := 299; at > 280; at-- {
+		objects, value, c := p.objects[299], p.values[at], must(rank(p.objects[299], p.commits[at%7*100]))
+		must(l.has(t.Context(), objects, p.values[299], value))
+		want := must(walk.IsAncestor(objects, c.ID, value.ID))
+		group.Go(func() {
+			if got := must(l.has(t.Context(), objects.Or(pack.NewSet(nil)), value, c)); got != want {
+				t.Errorf("value %d: the line says %v of %v", at, got, c.ID)
+			}
+		})
+	}
+	group.Wait()
 }

@@ -15,7 +15,10 @@ import (
 )
 
 // A commit lands on a branch once. It has landed if the branch's history has it, or a [wal.Successor] of it.
-// Content is never asked: it cannot tell a revert or a correction from a change that has yet to land.
+// The branch's present content is never asked: it cannot tell a revert or a correction from a change that has yet to land.
+
+// anyBranch is the name in a row that a squash on one branch leaves for the others.
+const anyBranch = ""
 
 // successorBytes is about what one commit's record takes, in the entry and in a table.
 const successorBytes = 3 * git.MaxIDBytes
@@ -67,25 +70,42 @@ func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
 		if err != nil {
 			return git.ID{}, err
 		}
-		for _, next := range slices.Concat(found, k.successors[id], k.successors[wal.OnBranch(id, k.branch)], recent[id], inherited[id]) {
-			if _, known := unseen[next]; !known {
-				if unseen[next], err = k.hasAlone(d, next, p); err != nil {
-					return git.ID{}, err
-				}
-			}
-			switch {
-			case !unseen[next]:
-			case i == 0:
-				return next, nil
-			default:
-				return git.ID{}, unlandable("the source builds on %s, which has already landed as %s; fetch %s, and merge that into the source or run: git rebase --onto %s %[1]s",
-					id, next, shortName(k.branch), k.tip.id)
-			}
+		next, err := k.firstAlone(d, p, unseen, slices.Concat(found, k.successors[id], k.successors[wal.OnBranch(id, k.branch)], recent[id], inherited[id]))
+		if err == nil && next.IsZero() {
+			next, err = k.squashElsewhere(d, p, id)
+		}
+		switch {
+		case err != nil:
+			return git.ID{}, err
+		case next.IsZero():
+		case i == 0:
+			return next, nil
+		default:
+			return git.ID{}, unlandable("the source builds on %s, which has already landed as %s; fetch %s, and merge that into the source or run: git rebase --onto %s %[1]s",
+				id, next, shortName(k.branch), k.tip.id)
 		}
 	}
 	if !isWhole {
 		return git.ID{}, unlandable("the source left the branch before this fork was made, and its parent can no longer say what had landed by then; "+
 			"rebase the source on %s, or merge that into it", shortName(k.branch))
+	}
+	if o.Flattened != nil { // Its receiver has looked, with the source's own commits.
+		return git.ID{}, nil
+	}
+	return k.copyOf(d, p)
+}
+
+// firstAlone returns the first of some commits that the branch has and the source has not, or zero. It notes each answer in known.
+func (k *stack) firstAlone(d *draft, p parting, known map[git.ID]bool, commits []git.ID) (_ git.ID, err error) {
+	for _, id := range commits {
+		if _, asked := known[id]; !asked {
+			if known[id], err = k.hasAlone(d, id, p); err != nil {
+				return git.ID{}, err
+			}
+		}
+		if known[id] {
+			return id, nil
+		}
 	}
 	return git.ID{}, nil
 }
@@ -104,8 +124,12 @@ func (o *order) commits(p parting) (ids []git.ID) {
 }
 
 // recordedIn returns the successors of a commit that count on the branch.
-func (k *stack) recordedIn(s *wal.State, id git.ID) (found []git.ID, _ error) {
-	for _, of := range []git.ID{id, wal.OnBranch(id, k.branch)} {
+func (k *stack) recordedIn(s *wal.State, id git.ID) ([]git.ID, error) {
+	return k.recordedAs(s, id, wal.OnBranch(id, k.branch))
+}
+
+func (k *stack) recordedAs(s *wal.State, names ...git.ID) (found []git.ID, _ error) {
+	for _, of := range names {
 		for next, err := range s.SuccessorsOf(of) {
 			if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
 				return nil, err
@@ -117,11 +141,12 @@ func (k *stack) recordedIn(s *wal.State, id git.ID) (found []git.ID, _ error) {
 }
 
 // squashedInto returns what a squash stands for. A later commit of its source may have undone an earlier one. So
-// those count only on this branch, or any writer could have one of main's commits stand for another's change.
+// those count only on this branch, or any writer could have one of main's commits stand for another's change. On others,
+// [stack.squashElsewhere] looks at the squash itself. Each successor stands for itself too, which shows that it is recorded.
 func (k *stack) squashedInto(id git.ID, commits []git.ID) wal.Successor {
-	next := wal.Successor{Commit: id, Of: []git.ID{commits[0]}}
+	next := wal.Successor{Commit: id, Of: []git.ID{id, commits[0]}}
 	for _, earlier := range commits[1:] {
-		next.Of = append(next.Of, wal.OnBranch(earlier, k.branch))
+		next.Of = append(next.Of, wal.OnBranch(earlier, k.branch), wal.OnBranch(earlier, anyBranch))
 	}
 	return next
 }

@@ -38,20 +38,32 @@ func rank(objects *pack.Set, id git.ID) (walk.Ranked, error) {
 	return walk.Ranked{ID: id, Level: o.Level}, err
 }
 
-func parentsOf(objects *pack.Set, id git.ID) (parents []walk.Ranked, err error) {
+// A readCommit is what a line needs of one.
+type readCommit struct {
+	id         git.ID
+	parents    []walk.Ranked
+	likenesses []likeness
+}
+
+func read(objects *pack.Set, id git.ID) (readCommit, error) {
 	_, body, err := objects.Read(id)
 	if err != nil {
-		return nil, err
+		return readCommit{}, err
 	}
 	c, err := git.ParseCommit(body)
 	if err != nil {
-		return nil, fmt.Errorf("commit %v: %w", id, err)
+		return readCommit{}, fmt.Errorf("commit %v: %w", id, err)
 	}
-	parents = make([]walk.Ranked, len(c.Parents))
+	parents := make([]walk.Ranked, len(c.Parents))
 	for i := 0; i < len(parents) && err == nil; i++ {
 		parents[i], err = rank(objects, c.Parents[i])
 	}
-	return parents, err
+	return readCommit{id, parents, likenessesOf(c)}, err
+}
+
+func parentsOf(objects *pack.Set, id git.ID) ([]walk.Ranked, error) {
+	c, err := read(objects, id)
+	return c.parents, err
 }
 
 // A line remembers the history of a branch, as far back as anyone has asked. A branch may gain 400 commits
@@ -63,34 +75,26 @@ func parentsOf(objects *pack.Set, id git.ID) (parents []walk.Ranked, err error) 
 type line struct {
 	maxSteps int
 
-	// commits is the number of labels.
+	// commits is the number of labels and copies.
 	commits atomic.Int64
-	// locked has an item while the rest is in use, which can be for turnSteps reads.
-	locked chan struct{}
+
+	mu     sync.Mutex
 	head   walk.Ranked
 	labels map[git.ID]uint32
 	// unread has the labelled commits whose parents have yet to be labelled.
 	unread walk.Queue
+	// readers has the turn of whoever is reading one of those.
+	readers map[git.ID]chan struct{}
+	// copies has the commits that a squash or a rebase may have made. See copies.go.
+	copies map[likeness][]git.ID
 	ledger ledger
 }
 
 func newLine(head walk.Ranked, maxSteps int) *line {
-	l := &line{maxSteps: maxSteps, locked: make(chan struct{}, 1), head: head, labels: make(map[git.ID]uint32)}
+	l := &line{maxSteps: maxSteps, head: head, labels: map[git.ID]uint32{}, readers: map[git.ID]chan struct{}{}, copies: map[likeness][]git.ID{}}
 	l.labelLocked(head, head.Level)
 	return l
 }
-
-// lock gives the processor back if it has to wait, since the holder may be waiting for the bucket.
-func (l *line) lock(ctx context.Context) {
-	select {
-	case l.locked <- struct{}{}:
-	default:
-		cost.Of(ctx).Pause()
-		l.locked <- struct{}{}
-	}
-}
-
-func (l *line) unlock() { <-l.locked }
 
 func (l *line) labelLocked(c walk.Ranked, label uint32) {
 	if before, known := l.labels[c.ID]; known {
@@ -103,19 +107,44 @@ func (l *line) labelLocked(c walk.Ranked, label uint32) {
 }
 
 // wasValue reports whether a commit is known to be one of the line's values.
-func (l *line) wasValue(ctx context.Context, c walk.Ranked) bool {
-	l.lock(ctx)
-	defer l.unlock()
+func (l *line) wasValue(c walk.Ranked) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	return l.labels[c.ID] == c.Level
+}
+
+// alike returns the commits that have been read, and have one of some likenesses.
+func (l *line) alike(likenesses ...likeness) (ids []git.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, like := range likenesses {
+		for _, id := range l.copies[like] {
+			if !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }
 
 // has reports whether a commit is in the history of one of the line's values.
 func (l *line) has(ctx context.Context, objects *pack.Set, value, c walk.Ranked) (bool, error) {
-	objects = objects.Metered(cost.Free{}) // Nobody waits for a processor with the lock.
-	for steps := 0; steps < l.maxSteps; steps += turnSteps {
-		if has, known, err := l.turn(ctx, objects, value, c); known || err != nil {
-			return has, err
+	objects = objects.Metered(cost.Free{}) // Nobody waits for a processor while others wait for its turn.
+	q := &question{value: value, commit: c}
+	for steps := 0; steps < l.maxSteps; {
+		reads, err := l.turn(objects, q)
+		if q.isAnswered || err != nil {
+			return q.has, err
 		}
+		if q.rival != nil {
+			cost.Of(ctx).Pause()
+			select {
+			case <-q.rival:
+			case <-ctx.Done():
+				return false, context.Cause(ctx)
+			}
+		}
+		steps += reads
 		if err := cmp.Or(cost.Of(ctx).Reserve(linePurpose, int64(steps*commitBytes)), cost.Check(ctx)); err != nil {
 			return false, err
 		}
@@ -123,10 +152,40 @@ func (l *line) has(ctx context.Context, objects *pack.Set, value, c walk.Ranked)
 	return false, errTooFar
 }
 
-// turn reads some of the commits that are higher than c, the highest first. A commit's label is final once all those above it are read.
-func (l *line) turn(ctx context.Context, objects *pack.Set, value, c walk.Ranked) (has, known bool, _ error) {
-	l.lock(ctx)
-	defer l.unlock()
+// A question is whether a value has a commit in its history.
+type question struct {
+	value, commit   walk.Ranked
+	isAnswered, has bool
+	// It is otherwise to read the commit next, unless a rival does. That channel is closed when the rival's turn is over.
+	next  git.ID
+	rival chan struct{}
+}
+
+// turn reads some of the commits that are higher than a question's, the highest first. No lock is held across a read,
+// so a slow one holds up only those who need the same commit.
+func (l *line) turn(objects *pack.Set, q *question) (reads int, err error) {
+	over := make(chan struct{})
+	defer close(over)
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.readers[q.next] == over {
+			delete(l.readers, q.next)
+		}
+	}()
+	var last readCommit
+	for ; err == nil && l.step(q, last, over) && reads < turnSteps; reads++ {
+		last, err = read(objects, q.next)
+	}
+	return reads, err
+}
+
+// step labels the parents of a commit that a question has read, and reports whether it is to read another.
+// A commit's label is final once all those above it are read.
+func (l *line) step(q *question, last readCommit, turn chan struct{}) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.readers, last.id)
 	// Commits that came after the value say nothing of it, and may not be among the objects.
 	var later []walk.Ranked
 	defer func() {
@@ -134,39 +193,48 @@ func (l *line) turn(ctx context.Context, objects *pack.Set, value, c walk.Ranked
 			l.unread.Push(c)
 		}
 	}()
-	for steps := 0; len(l.unread) > 0 && l.unread[0].Level > c.Level; {
+	for len(l.unread) > 0 && l.unread[0].Level > q.commit.Level {
 		next := l.unread[0]
-		label := l.labels[next.ID]
-		if label > value.Level {
+		switch label := l.labels[next.ID]; {
+		case label > q.value.Level:
 			later = append(later, l.unread.Pop())
-			continue
-		}
-		steps++
-		if steps > turnSteps {
-			return false, false, nil
-		}
-		parents, err := parentsOf(objects, next.ID)
-		if err != nil {
-			return false, false, err
-		}
-		l.unread.Pop()
-		for i, parent := range parents {
-			if i == 0 && label == next.Level {
-				l.labelLocked(parent, parent.Level)
-			} else {
-				l.labelLocked(parent, label)
+		case next.ID == last.id:
+			l.unread.Pop()
+			l.noteLocked(last, label, label == next.Level)
+		default:
+			q.next, q.rival = next.ID, l.readers[next.ID]
+			if q.rival == nil {
+				l.readers[next.ID] = turn
 			}
+			return q.rival == nil
 		}
 	}
-	label, labelled := l.labels[c.ID]
-	return labelled && label <= value.Level, true, nil
+	label, labelled := l.labels[q.commit.ID]
+	q.isAnswered, q.has = true, labelled && label <= q.value.Level
+	return false
+}
+
+func (l *line) noteLocked(c readCommit, label uint32, isValue bool) {
+	for i, parent := range c.parents {
+		if i == 0 && isValue {
+			l.labelLocked(parent, parent.Level)
+		} else {
+			l.labelLocked(parent, label)
+		}
+	}
+	for _, like := range c.likenesses {
+		if len(l.copies[like]) < maxCopies {
+			l.copies[like] = append(l.copies[like], c.id)
+			l.commits.Add(1)
+		}
+	}
 }
 
 // follow reports whether a commit is one of the line's values, or has now become its head.
 func (l *line) follow(ctx context.Context, objects *pack.Set, tip walk.Ranked) (bool, error) {
-	l.lock(ctx)
+	l.mu.Lock()
 	head := l.head
-	l.unlock()
+	l.mu.Unlock()
 	path := []walk.Ranked{tip}
 	for last := tip; last.Level > head.Level; last = path[len(path)-1] {
 		parents, err := parentsOf(objects, last.ID)
@@ -175,8 +243,8 @@ func (l *line) follow(ctx context.Context, objects *pack.Set, tip walk.Ranked) (
 		}
 		path = append(path, parents[0])
 	}
-	l.lock(ctx)
-	defer l.unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if i := slices.Index(path, l.head); i >= 0 {
 		for _, c := range path[:i] {
 			l.labelLocked(c, c.Level)

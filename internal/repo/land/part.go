@@ -68,7 +68,7 @@ func (k *stack) has(id git.ID) (bool, error) {
 // bases that were all values of the branch's own.
 func (k *stack) lineFrom(c walk.Ranked) (*line, error) {
 	line, err := k.line()
-	if err == nil && !line.wasValue(k.ctx, c) {
+	if err == nil && !line.wasValue(c) {
 		line = newLine(c, maxPrivateSteps)
 	}
 	return line, err

@@ -397,7 +397,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (outcome, error) {
 		if result.tip, err = d.addCommit(next); err != nil {
 			return result, err
 		}
-		result.made = append(result.made, wal.Successor{Commit: result.tip.id, Of: taken})
+		result.made = append(result.made, wal.Successor{Commit: result.tip.id, Of: append(taken, result.tip.id)})
 		taken = nil
 	}
 	if len(result.made) == 0 {

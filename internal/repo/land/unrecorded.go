@@ -39,12 +39,12 @@ func (k *stack) unrecordedOf(d *draft, commits []git.ID, p parting) (successors,
 	if err != nil {
 		return nil, err
 	}
-	l.lock(k.ctx)
+	l.mu.Lock()
 	if l.ledger.landed == nil {
 		l.ledger = ledger{landed: successors{}, after: last, through: last, level: math.MaxUint32}
 	}
 	known := l.ledger
-	l.unlock()
+	l.mu.Unlock()
 
 	more := known
 	more.landed = successors{}
@@ -60,8 +60,8 @@ func (k *stack) unrecordedOf(d *draft, commits []git.ID, p parting) (successors,
 		return nil, err
 	}
 
-	l.lock(k.ctx)
-	defer l.unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	kept := &l.ledger
 	for id, made := range more.landed {
 		for _, next := range made {

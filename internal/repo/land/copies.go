@@ -1,0 +1,205 @@
+package land
+
+import (
+	"bytes"
+	"errors"
+	"hash/maphash"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/merge"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+// No row tells of a landing that came by an export or a mirror, or from below format 9. But its commits show it: each has the
+// committer that a server gives, and its source's author to the second. Such a commit is taken for a copy only if landing the
+// source on its parent gives its very tree. So nobody can forge one but by landing the change.
+
+const (
+	// maxCopies bounds the commits that a line remembers under one likeness.
+	maxCopies = 8
+	// A copy is made after its source. maxSkewSeconds allows for the clock of whoever made that.
+	maxSkewSeconds = 60
+)
+
+// A likeness is a hash of a commit's author, and perhaps of its message.
+type likeness uint64
+
+var likenessSeed = maphash.MakeSeed()
+
+func likenessOf(author git.Ident, message []byte) likeness {
+	return likeness(maphash.Bytes(likenessSeed, author) + maphash.Bytes(likenessSeed, bytes.TrimSpace(message)))
+}
+
+// likenessesOf returns none for a commit that no squash or rebase has made with its default committer.
+func likenessesOf(c git.Commit) []likeness {
+	if _, email, _ := c.Committer.Split(); len(email) > 0 || len(c.Parents) != 1 {
+		return nil
+	}
+	if bytes.Equal(c.Author, c.Committer) { // Many commits through the API may have that author.
+		return []likeness{likenessOf(c.Author, c.Message)}
+	}
+	return []likeness{likenessOf(c.Author, c.Message), likenessOf(c.Author, nil)}
+}
+
+// copyOf returns the commit by which the branch has all of a source that no row tells of, or zero.
+func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
+	squashed, err := k.findCopy(d, p, p.own[0], func() (commitAt, error) { return k.base(d, p.bases) })
+	if !squashed.IsZero() || err != nil || len(p.own) == 1 || len(p.own) > maxRebasedCommits {
+		return squashed, err
+	}
+	var last git.ID
+	for _, c := range slices.Backward(p.own) {
+		if len(c.Parents) != 1 {
+			return git.ID{}, nil
+		}
+		if last, err = k.findCopy(d, p, c, func() (commitAt, error) { return d.commit(c.Parents[0]) }); last.IsZero() || err != nil {
+			return git.ID{}, err
+		}
+	}
+	return last, nil
+}
+
+// findCopy returns the branch's commit that has made the changes from a base to one of a source's commits, or zero.
+func (k *stack) findCopy(d *draft, p parting, c commitAt, base func() (commitAt, error)) (git.ID, error) {
+	line, err := k.line()
+	if err != nil {
+		return git.ID{}, err
+	}
+	for _, id := range line.alike(likenessOf(c.Author, c.Message), likenessOf(c.Author, nil)) {
+		// A row says whose copy it is. A source that was amended since is a new commit, and may land.
+		if recorded, err := k.recordedAs(k.snapshot.State, id); err != nil {
+			return git.ID{}, err
+		} else if slices.Contains(recorded, id) {
+			continue
+		}
+		if has, err := k.hasAlone(d, id, p); err != nil {
+			return git.ID{}, err
+		} else if !has {
+			continue
+		}
+		if is, err := k.isCopy(d, id, c, base); is || err != nil {
+			return id, err
+		}
+	}
+	return git.ID{}, nil
+}
+
+func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (commitAt, error)) (bool, error) {
+	made, err := d.commit(id)
+	if err != nil || !bytes.Equal(made.Author, c.Author) || c.Committer.Time()-maxSkewSeconds > made.Committer.Time() {
+		return false, err
+	}
+	from, err := base()
+	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	parent, err := d.commit(made.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	// An empty commit is the copy of an empty one alone.
+	if made.Tree == parent.Tree {
+		return from.Tree == c.Tree && bytes.Equal(made.Message, c.Message), nil
+	}
+	return k.mergesTo(d, made.Tree, from.Tree, parent.Tree, c.Tree)
+}
+
+func (k *stack) mergesTo(d *draft, want, base, ours, theirs git.ID) (bool, error) {
+	got, err := merge.Trees(k.ctx, d, base, ours, theirs)
+	if _, conflicts := errors.AsType[*merge.Conflict](err); conflicts {
+		return false, nil
+	}
+	return got == want && err == nil, err
+}
+
+// squashElsewhere is for one of a source's commits that was an earlier commit of a squash on another branch. It returns that
+// squash if this branch has it, and it has all the commit's changes. If it may have some, the source is refused.
+func (k *stack) squashElsewhere(d *draft, p parting, id git.ID) (git.ID, error) {
+	squashes, err := k.recordedAs(k.snapshot.State, wal.OnBranch(id, anyBranch))
+	for i := 0; i < len(squashes) && err == nil; i++ {
+		var has bool
+		if has, err = k.hasAlone(d, squashes[i], p); has && err == nil {
+			has, err = k.hasChanges(d, p, squashes[i], id)
+		}
+		if has {
+			return squashes[i], err
+		}
+	}
+	return git.ID{}, err
+}
+
+func (k *stack) hasChanges(d *draft, p parting, squashID, id git.ID) (bool, error) {
+	if _, isStored, err := d.all.Find(id); !isStored { // A flattened order lacks it, and its receiver has asked.
+		return false, err
+	}
+	base, errBase := k.base(d, p.bases)
+	squash, errSquash := d.commit(squashID)
+	c, err := d.commit(id)
+	if err := errors.Join(errBase, errSquash, err); err != nil || c.Tree == base.Tree {
+		return false, err
+	}
+	if hasAll, err := k.mergesTo(d, squash.Tree, base.Tree, squash.Tree, c.Tree); hasAll || err != nil {
+		return hasAll, err
+	}
+	parent, err := d.commit(squash.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	if hasSome, err := d.shareAFile(treeChange{base.Tree, c.Tree}, treeChange{parent.Tree, squash.Tree}); !hasSome || err != nil {
+		return false, err
+	}
+	return false, unlandable("a part of %s may have already landed as %s; fetch %s, and merge that into the source", id, squashID, shortName(k.branch))
+}
+
+// A treeChange is a folder before and after. One that is absent is zero.
+type treeChange [2]git.ID
+
+// shareAFile reports whether two changes of a folder touch the same file.
+func (d *draft) shareAFile(one, other treeChange) (bool, error) {
+	ones, errOne := d.changedIn(one)
+	others, err := d.changedIn(other)
+	if err := errors.Join(errOne, err); err != nil {
+		return false, err
+	}
+	for name, folder := range ones {
+		otherFolder, isShared := others[name]
+		if isShared && folder != nil && otherFolder != nil {
+			isShared, err = d.shareAFile(*folder, *otherFolder)
+		}
+		if isShared || err != nil {
+			return isShared, err
+		}
+	}
+	return false, nil
+}
+
+// changedIn returns the names whose entries differ. That of a file has nil.
+func (d *draft) changedIn(folder treeChange) (_ map[string]*treeChange, err error) {
+	var bodies [2][]byte
+	for i, id := range folder {
+		if !id.IsZero() && err == nil {
+			_, bodies[i], err = d.Read(id)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	changed := map[string]*treeChange{}
+	err = git.CompareTrees(d.hash, bodies[0], bodies[1], func(before, after git.TreeEntry) error {
+		entry := after
+		if entry.ID.IsZero() {
+			entry = before
+		}
+		// A file that becomes a folder is seen twice.
+		if _, seen := changed[string(entry.Name)]; seen || entry.Mode.Type() != git.TypeTree {
+			changed[string(entry.Name)] = nil
+		} else {
+			changed[string(entry.Name)] = &treeChange{before.ID, after.ID}
+		}
+		return nil
+	})
+	return changed, err
+}
