@@ -217,15 +217,20 @@ func (s *Snapshot) WithDeleted(ctx context.Context, i int, fn func([]*pack.File,
 	if err != nil {
 		return err
 	}
-	tables, err := builder{Files: s.replica.Files}.loadTables(ctx, s.DeletedRefs[i].Tables)
+	return s.WithTables(ctx, s.DeletedRefs[i].Tables, s.DeletedRefs[i].Changes, func(last *refs.Map) error { return fn(files, last) })
+}
+
+// WithTables lends fn the refs of some tables, with any changes since.
+func (s *Snapshot) WithTables(ctx context.Context, links []bucket.Link, changes *refs.Map, fn func(*refs.Map) error) error {
+	tables, err := builder{Files: s.replica.Files}.loadTables(ctx, links)
 	if err != nil {
 		return err
 	}
 	defer releaseTables(tables)
-	if changes := s.DeletedRefs[i].Changes; changes != nil {
-		return fn(files, changes.Rebase(opened(tables), 0))
+	if changes != nil {
+		return fn(changes.Rebase(opened(tables), 0))
 	}
-	return fn(files, refs.NewMap(opened(tables)...))
+	return fn(refs.NewMap(opened(tables)...))
 }
 
 // maxPrefetchNames covers the forms in which Git asks for a few refs.

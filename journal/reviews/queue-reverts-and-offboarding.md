@@ -11,7 +11,7 @@ No untested tip, lost change or leak was found, and no rule of the log had to ch
 | [A repeated `git push -o wait`](../bugs/fixed/repeated-wait-sets-the-queue-back.md) set the queue back, and denied that it had landed. | Fixed |
 | [An expired branch with a queue](../bugs/fixed/queued-branch-stops-expiry.md) kept all others from expiring, and failed `gc`. | Fixed |
 | [A ref with a candidate's name](../bugs/fixed/ref-with-a-candidates-name.md) made a server log refused steps without end. | Fixed |
-| [One agent can stall a queue](../bugs/open/one-agent-can-stall-a-queue.md) by cancelling. | Open |
+| [One agent can stall a queue](../bugs/fixed/one-agent-stalls-a-queue.md) by cancelling. | Open |
 | The page said to put a change on top of one that it needs. After a squash or a rebase, that change is dropped. | The page says so. |
 | `kedge mirror --force` gives a queued branch an untested tip, as it passes required checks. | The page says so. |
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 // A repository that has only been given the commits has no record of their landings, as after an export or a mirror.
@@ -49,4 +51,16 @@ func TestEarlierCommitOfASquashIsKnownOnABranchThatMergedIt(t *testing.T) {
 	landAgain(t, bob, remote, id, "strategy=squash")
 	bob.Git("checkout", "-q", part.String())
 	bob.Fails("may have already landed as "+id, "push", remote, forMain)
+}
+
+func TestLandingWithItsOwnCommitterIsKnownWhereNoRecordIs(t *testing.T) {
+	c := start(t, config{})
+	n := newNews(t, c, "web", files{"other": "1"})
+	n.bob.Git("push", n.remote, "HEAD:refs/heads/topic")
+	mustDo(t, c, http.MethodPost, n.name+"/merges", `{"source": "topic", "target": "main", "strategy": "squash", "committer": {"name": "m", "email": "m@example.com"}}`)
+	n.edit(files{"NEWS": "head\nabove\nmine\n\n"})
+	moved := c.Servers[0].Remote("acme/moved")
+	n.ann.Git("push", moved, "main")
+	said := pushToLand(n.bob, moved, "strategy=squash")
+	knownbug.ShowsIf(t, "unrecorded-landing-with-its-own-people", saysLanded.MatchString(said), said)
 }

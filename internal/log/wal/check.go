@@ -20,6 +20,8 @@ const (
 	// freeRows and parkedRows are by branch and position, for the landings in a [Queue] that are in no candidate.
 	freeRows   = "f"
 	parkedRows = "p"
+	// deferredRows are by position. See deferred.go.
+	deferredRows = "q"
 	// spentRows are by source. See keptsource.go.
 	spentRows = "s"
 	// endRows are by source too. See waitend.go.

@@ -136,6 +136,8 @@ type Gate struct {
 	SuccessorsFrom Position `cbor:"540,keyasint,omitempty"`
 	// Queues, from format 9 on, is the merge queues that are at work.
 	Queues []Queue `cbor:"1100,keyasint,omitempty"`
+	// Rules, unless zero, is the format by whose rules queues are run. The first wait of format 10 sets it.
+	Rules Format `cbor:"1200,keyasint,omitempty"`
 }
 
 // Uploads4 is what format 4 knew of LFS uploads.

@@ -61,6 +61,8 @@ type Fork struct {
 	// ObjectHash and OpenHash, from format 9 on, are as in [Facts].
 	ObjectHash git.Hash `cbor:"710,keyasint,omitempty"`
 	OpenHash   bool     `cbor:"711,keyasint,omitempty"`
+	// Leftovers, from format 10 on, is for an undelete.
+	Leftovers Leftovers `cbor:"1200,keyasint,omitzero"`
 }
 
 func (f *Fork) valid() bool {
@@ -124,7 +126,9 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		s.Gate.Reports = f.Reports
 		s.Dropped.From = f.DroppedFrom
 	}
-	s.record(e, Event{Kind: kind})
+	event := Event{Kind: kind}
+	f.Leftovers.clear(s, e, &event)
+	s.record(e, event)
 	for _, hook := range f.Hooks {
 		hook.Cursor, hook.Quiet, hook.Missed = cursor, 0, false
 		s.Hooks = append(s.Hooks, hook)

@@ -368,3 +368,56 @@ func TestAQueuesEntriesCanBeBelieved(t *testing.T) {
 		t.Errorf("the refs are %v", got)
 	}
 }
+
+// Changes 0 and 3 fail only together. The first round of the search clears changes 0 and 1.
+func TestASearchEndsIfAChangeBeneathItsSuspectsIsCancelled(t *testing.T) {
+	for _, cancels := range []bool{true, false} {
+		p := newPlatform(t)
+		for n := range 8 {
+			p.submit(false, map[bool]int{true: 0, false: -1}[n == 3])
+		}
+		for range 3 { // The changes are tested alone, then their candidate, and then its beginnings.
+			for p.read(); len(p.running) > 0; {
+				p.finishRun(0)
+			}
+			for e := p.nextStep(); e != nil; e = p.nextStep() {
+				p.lands(e, Accepted)
+			}
+		}
+		p.read()
+		b := fakeBucket{}
+		p.State = b.restore(b.checkpoint(p.State))
+		if w := must(p.Waits().At(main, slices.Min(slices.Collect(maps.Keys(p.byWait))))); cancels {
+			p.log(Entry{DropWait: &DropWait{Source: w.Source, Position: w.Position, Reason: "cancelled"}}, Accepted)
+		}
+		p.drain()
+		if got := p.changes[3].outcome; (got == "landed") != cancels {
+			t.Errorf("with its foe cancelled (%v), the change's outcome is %q", cancels, got)
+		}
+	}
+}
+
+func TestALandingWaitsForRoomForItsQueue(t *testing.T) {
+	s := newStory(t)
+	s.log(pushOf(set(main, none, valueA)), Accepted)
+	settings := queueOn(s.State)
+	settings.Configure.Settings.Protections[0].Pattern = "refs/heads/rel/*"
+	s.log(settings, Accepted)
+	s.log(reportOf("ci", valueB, "test", CheckSuccess), Accepted)
+	var waits []Wait
+	for n := range maxQueues + 3 {
+		e := waitOf(fmt.Sprint("refs/heads/fix/", n), valueB)
+		w := &e.BeginWait.Wait
+		w.Branch = fmt.Sprint("refs/heads/rel/", n)
+		s.log(pushOf(set(w.Source, none, valueB)), Accepted)
+		w.Position = s.log(e, Accepted).Position
+		waits = append(waits, *w)
+	}
+	for _, w := range []Wait{waits[maxQueues], waits[0]} {
+		s.log(Entry{DropWait: &DropWait{Source: w.Source, Position: w.Position, Reason: "cancelled"}}, Accepted)
+	}
+	next, _ := s.QueueOf(waits[maxQueues+1].Branch)
+	if counts := s.Gate.WaitCounts; next.Free != 1 || counts.All != maxQueues+1 || counts.Deferred != 1 {
+		t.Errorf("the next queue is %+v, and the counts are %+v", next, counts)
+	}
+}

@@ -171,6 +171,9 @@ func (p *Push) checkServersRefs(s *State) (Verdict, error) {
 
 // acceptServers records what a server's own push has changed, if clients can see any of it.
 func (s *State) acceptServers(e *Entry, event Event) (Verdict, error) {
+	if err := s.Waits().admitDeferred(&event); err != nil {
+		return Verdict{}, err
+	}
 	switch {
 	case len(event.Updates) > 0:
 		s.deletions.note(s.Position, event.Updates)

@@ -76,6 +76,8 @@ type WaitCounts struct {
 	Marker string `cbor:"3,keyasint,omitempty"`
 	// Spent, from format 9 on, counts the refs that no landing needs any longer. See keptsource.go.
 	Spent int64 `cbor:"1100,keyasint,omitempty"`
+	// Deferred, from format 10 on, counts those for whose queues there is no room.
+	Deferred int64 `cbor:"1200,keyasint,omitempty"`
 }
 
 // HasReadyLandings reports whether there is work for a server.
@@ -186,7 +188,7 @@ func (q Waits) end(event *Event, how WaitChange) error {
 	how.Order = nil
 	event.Waits = append(event.Waits, how)
 	q.spend(how.Wait)
-	return cmp.Or(q.setReady(how.Wait, false), q.dequeue(event, how.Wait))
+	return cmp.Or(q.setReady(how.Wait, false), q.setDeferred(how.Wait, false), q.dequeue(event, how.Wait, how.Reason != ""))
 }
 
 // judge makes a landing ready or not, or drops it, as its checks now say.
@@ -196,7 +198,7 @@ func (q Waits) judge(event *Event, w Wait) error {
 	}
 	settings := q.state.Settings
 	code, name, err := q.state.Checks().Judge(w.Branch, w.Commit)
-	switch {
+	switch err := cmp.Or(err, q.setDeferred(w, false)); {
 	case err != nil:
 		return err
 	case !w.LandedAs.IsZero():
@@ -204,12 +206,12 @@ func (q Waits) judge(event *Event, w Wait) error {
 	case code == ChecksFailed:
 		return q.end(event, WaitChange{Wait: w, Reason: "a check has failed: " + name})
 	case !settings.HasQueue(w.Branch):
-		return cmp.Or(q.setReady(w, code == Accepted), q.dequeue(event, w))
+		return cmp.Or(q.setReady(w, code == Accepted), q.dequeue(event, w, false))
 	}
 	if refusal := settings.permit(Update{Name: w.Branch, Old: someID, New: otherID}, w.Actor, true); refusal != Accepted {
 		return q.end(event, WaitChange{Wait: w, Reason: refusal.String()})
 	} else if code != Accepted {
-		return cmp.Or(q.setReady(w, false), q.dequeue(event, w))
+		return cmp.Or(q.setReady(w, false), q.dequeue(event, w, false))
 	}
 	return cmp.Or(q.setReady(w, false), q.enqueue(event, w))
 }
@@ -314,6 +316,9 @@ func (s *State) accept(e *Entry, event Event) (Verdict, error) {
 		}
 		s.noteSetbacks(&event)
 	}
+	if err := s.Waits().admitDeferred(&event); err != nil {
+		return Verdict{}, err
+	}
 	if e.Format >= Format10 {
 		s.recordEnds(&event)
 	}
@@ -370,6 +375,9 @@ func (b *BeginWait) begin(s *State, e *Entry, event *Event) error {
 	q, w := s.Waits(), b.Wait
 	w.Actor, w.Agent = e.Actor, e.Agent
 	w.Position = s.Position
+	if e.Format >= Format10 {
+		s.Gate.Rules = Format10
+	}
 	replaced, err := q.Replaced(w)
 	for i := 0; i < len(replaced) && err == nil; i++ {
 		err = q.end(event, WaitChange{Wait: replaced[i], Reason: "a later landing of the source has replaced it"})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/refs"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -46,6 +47,15 @@ func (f *forker) prepareUndelete(ctx context.Context, snap *replica.Snapshot, ch
 	}
 	fork := &deleted.Fork
 	fork.Tables = m.TablesOf(f.deleted)
+	if f.child.Format() >= wal.Format10 {
+		err := snap.WithTables(ctx, fork.Tables, nil, func(last *refs.Map) (err error) {
+			fork.Leftovers, err = deleted.Leftovers(last)
+			return err
+		})
+		if errors.Is(err, bucket.ErrUnavailable) { // A damaged table can be put back only once the repository is.
+			return nil, err
+		}
+	}
 	fork.Past = m.PastOf(deleted)
 	if shift := fork.Past.ShiftFor(child); child.Repo != snap.Repo && shift > 0 {
 		fork.ShiftPast(shift)

@@ -28,6 +28,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -201,6 +202,8 @@ type Lander struct {
 
 	mu       sync.Mutex
 	stackers map[branch]*stacker
+	// manners has those of the queues that this server has lately built for, by branch.
+	manners *lru.Cache
 }
 
 // A branch is a ref of a repository.
@@ -214,6 +217,7 @@ func (b branch) owner() string { return path.Dir(string(b.repo)) }
 // New returns a Lander, which must be closed before its replicas are.
 func New(config Config) *Lander {
 	l := &Lander{Config: config, LateAfter: answerTimeout, MaxAge: wal.LandingLifetime, stackers: make(map[branch]*stacker)}
+	l.manners, _ = lru.New(maxMannered) // The size is positive.
 	l.peers, l.watchdog = config.Replicas.Peers()
 	l.ctx, l.stop = context.WithCancel(bucket.WithCaller(context.Background(), bucket.Urgent))
 	l.stalls.beat = time.Now()

@@ -20,7 +20,7 @@ import (
 )
 
 // A merge queue is in the log, and [wal.Queue.Next] says what it needs. This file does the parts that take objects or
-// tokens, and remembers nothing from one step to the next.
+// tokens, and needs nothing from one step to the next.
 
 const (
 	// maxStepsInARow bounds a repository's steps before its other landings get a turn. Each step wakes a server again.
@@ -197,30 +197,56 @@ func (k *step) land(members wal.Members) (err error) {
 
 // build merges free changes onto the end of the chain.
 func (k *step) build() (failure error) {
-	free, err := k.snapshot.Waits().Free(k.queue.Branch, maxTriedChanges)
-	if err != nil {
-		return err
+	m := k.mannersOf(k.snapshot.State, k.queue.Branch)
+	var welcome, benched []wal.Wait
+	for limit := maxTriedChanges; len(welcome) < maxTriedChanges; limit *= 4 {
+		free, err := k.snapshot.Waits().Free(k.queue.Branch, limit)
+		if err != nil {
+			return err
+		}
+		if welcome, benched = m.part(free, k.Now()); len(free) < limit {
+			break
+		}
 	}
 	k.Onto = k.queue.Tail(k.update.Old)
 	candidate, err := k.stackOn(k.Onto)
 	if err != nil {
 		return err
 	}
+	groups := [][]wal.Wait{welcome}
+	if len(k.queue.Chain) == 0 {
+		groups = append(m.byTimesMerged(welcome), m.byTimesMerged(benched)...)
+	}
 	begun := time.Now()
-	for t := range k.turnsOf(free) {
-		err := k.add(candidate, t)
+	for i := 0; i < len(groups) && len(k.Added) == 0; i++ {
+		failure = errors.Join(failure, k.fill(candidate, groups[i], begun))
 		if err := cost.Check(k.ctx); err != nil {
 			return err
 		}
-		// It may be this change's alone, such as a key that this server has yet to be given. The change stays free.
-		failure = errors.Join(failure, err)
-		if len(k.Added) == wal.MaxMembers || candidate.bytes > maxStackBytes || (err == nil && time.Since(begun) > maxBuildTime) {
-			break
+	}
+	for _, w := range benched[:min(len(benched), maxSpentAtOnce)] {
+		if len(k.queue.Chain) > 0 {
+			k.Parked = append(k.Parked, w.Position)
 		}
 	}
+	m.noteMerged(k.Added)
 	k.objects = candidate.objects
 	if len(k.Added)+len(k.Parked)+len(k.Ended) > 0 {
 		return nil
+	}
+	return failure
+}
+
+// fill adds changes until the candidate is full. An error may be one change's alone, such as a key that this server
+// has yet to be given. That change stays free.
+func (k *step) fill(candidate *stack, waits []wal.Wait, begun time.Time) (failure error) {
+	for t := range k.turnsOf(waits[:min(len(waits), maxTriedChanges)]) {
+		err := k.add(candidate, t)
+		failure = errors.Join(failure, err)
+		isLate := err == nil && time.Since(begun) > maxBuildTime
+		if len(k.Added) == wal.MaxMembers || candidate.bytes > maxStackBytes || isLate || cost.Check(k.ctx) != nil {
+			break
+		}
 	}
 	return failure
 }

@@ -182,7 +182,7 @@ func TestACandidateOutlastsCollectionButNoRevocation(t *testing.T) {
 	equal(t, "main", a.value("main"), tip.ID)
 	equal(t, "the new candidate's parents", fmt.Sprint(get[CommitAt](a, "%s/commits/%s", web, alone).Parents), fmt.Sprint([]git.ID{tip.ID, second.ID}))
 
-	// An undelete loses the landing, and the next one clears its candidate's ref away.
+	// An undelete drops the landing.
 	a.ok("DELETE "+web, "")
 	a.ok("POST "+web+"/undelete", "{}")
 	again := a.enqueue("first", "")

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -413,4 +415,95 @@ func TestASilentForkOrParentDropsNoChange(t *testing.T) {
 			equal(g.T, "the outcome", end.State+end.Reason, "landed")
 		})
 	}
+}
+
+func TestAnUndeleteEndsTheLandingsThatWereWaiting(t *testing.T) {
+	eachGate(t, "", func(g gated) {
+		change := g.work.Commit(map[string]string{"change": "x"})
+		g.commit("main", "ahead", "x")
+		g.commit("topic", "topic", "x")
+		g.shut()
+		g.push(change, "wait")
+		waits := []Waiting{g.waitOf(change), g.enqueue("topic", "")}
+		if g.hasQueue() {
+			g.tell(change, "success")
+			g.awaitCandidate(waits[0])
+		}
+		g.ok("DELETE "+web, "")
+		g.ok("POST "+web+"/undelete", "{}")
+		for range 2 {
+			for _, w := range waits {
+				equal(g.T, "why "+w.Source+" has ended", g.outcome(w).Reason, "the repository was deleted")
+			}
+			equal(g.T, "the refs", len(get[Refs](g.caller, "%s/refs?prefix=refs/", web).Refs), 2)
+			equal(g.T, "the kept ref as it was", get[RefAt](g.caller, "%s/refs/%s?at=%d", web, waits[0].Source, waits[1].Position).ID, change)
+			contains(g.T, g.push(change, "wait"), "was dropped: the repository was deleted")
+			g.collect(web)
+			loseEverything(g.c)
+		}
+	})
+}
+
+// Before each run of CI ends, the agent withdraws one of its changes and adds it again.
+func TestAnAgentThatKeepsCancellingStopsNoQueue(t *testing.T) {
+	for _, changesItsName := range []bool{false, true} {
+		t.Run(fmt.Sprint(changesItsName), func(t *testing.T) {
+			c, admins := start(t, 1)
+			a := admins[0]
+			a.create()
+			for _, name := range []string{"a", "b", "honest0", "honest1", "honest2"} {
+				a.tell(a.commit(name, name, "x").ID, "success")
+			}
+			a.commit("main", "ahead", "x")
+			a.ok("PATCH "+web+"/settings", withQueue)
+			own, names := map[string]Waiting{}, 0
+			add := func(name string) {
+				if changesItsName {
+					names++
+				}
+				agent := a.with(c.Mint(auth.Grant{Subject: fmt.Sprint("agent", names), Repos: []string{"acme/web"}, Access: auth.Write}))
+				own[name] = agent.enqueue(name, `, "strategy": "squash"`)
+			}
+			add("a")
+			add("b")
+			for n := range 3 {
+				honest, runs := a.enqueue(fmt.Sprint("honest", n), ""), 0
+				for ; runs < 12 && a.outcome(honest).State == ""; runs++ {
+					var first, candidate git.ID
+					testcluster.Eventually(t, "there is a candidate", func() bool {
+						first, candidate = a.firstCandidate(), git.ID{}
+						for _, w := range a.waits() {
+							if w.Position == honest.Position {
+								candidate = w.Candidate
+							}
+						}
+						return !first.IsZero()
+					})
+					tested := cmp.Or(candidate, first)
+					files := a.ok(fmt.Sprintf("GET %s/tree?ref=%s", web, tested), "")
+					if i := slices.IndexFunc([]string{"a", "b"}, func(name string) bool { return strings.Contains(files, `"`+name+`"`) }); i >= 0 {
+						add([]string{"a", "b"}[i])
+						continue
+					}
+					a.pass(tested)
+					testcluster.Eventually(t, "main moves", func() bool { return a.value("main") == tested })
+				}
+				equal(t, fmt.Sprint("after ", runs, " runs, an honest change"), a.outcome(honest).State, "landed")
+			}
+		})
+	}
+}
+
+// firstCandidate returns the one with the fewest files, or zero.
+func (c caller) firstCandidate() (first git.ID) {
+	fewest := math.MaxInt
+	for _, w := range c.waits() {
+		if w.Candidate.IsZero() {
+			continue
+		}
+		if size := len(c.ok(fmt.Sprintf("GET %s/tree?ref=%s", web, w.Candidate), "")); size < fewest {
+			first, fewest = w.Candidate, size
+		}
+	}
+	return first
 }
