@@ -190,6 +190,10 @@
 
 ### Open
 
+#### Wrong answer
+
+1. [Where no row tells of a landing, some repeats are still not known](bugs/open/unrecorded-landing-with-its-own-people.md)
+
 #### Crash or hang
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
@@ -218,7 +222,6 @@
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
-1. [One agent can keep a merge queue from landing anything](bugs/open/one-agent-can-stall-a-queue.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
@@ -405,6 +408,7 @@
 1. [Blame followed a move onto a symbolic link, and Git does not](bugs/fixed/blame-follows-a-move-onto-a-link.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A branch hid its files from a search, and `may_land` ignored who asked](bugs/fixed/branch-hides-from-a-search.md)
+1. [A change was dropped for failing beside one that had been cancelled](bugs/fixed/cancelled-change-gets-another-dropped.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
 1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
 1. [The clients denied a keyed change that had been made](bugs/fixed/client-denies-a-commit-that-was-made.md)
@@ -460,6 +464,7 @@
 1. [`-o dry_run` really landed](bugs/fixed/landing-option-misread.md)
 1. [A writer could have another's change called landed](bugs/fixed/landing-record-forged.md)
 1. [The record of landings had gaps, and a false refusal](bugs/fixed/landing-record-had-gaps.md)
+1. [A squash or a rebase that no row told of landed again](bugs/fixed/landing-without-a-record-lands-again.md)
 1. [A late copy brought back a cancelled landing](bugs/fixed/late-copy-revives-cancelled-landing.md)
 1. [A late merge from a fork's branch lands what that has gained since](bugs/fixed/late-merge-from-a-fork.md) (the contract)
 1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)
@@ -759,6 +764,7 @@
 1. [A ref with a candidate's name and another value filled the log with refused steps](bugs/fixed/ref-with-a-candidates-name.md)
 1. [Tiny restores of large forks took a server past six times its memory](bugs/fixed/restores-fill-memory.md)
 1. [With no room for the snapshot pack, a depth-1 clone read the history many times](bugs/fixed/shallow-clone-without-room.md)
+1. [One slow read held up all of a branch's landings](bugs/fixed/slow-read-holds-a-branch.md)
 1. [A stalled or full disk hung a server, and its peers went on giving it work](bugs/fixed/stalled-disk-hangs-reads.md)
 1. [One unanswered request stopped a mirror for good, in silence](bugs/fixed/stalled-source-hangs-mirror.md)
 1. [A starting server held every request for minutes if the store answered reads but not swaps](bugs/fixed/starting-server-holds-requests.md)
@@ -906,6 +912,7 @@
 1. [An answer from before an outage passed for the store's return, and requests took 18 s](bugs/fixed/old-answer-restarts-the-outage.md)
 1. [A client of format 6 cannot delete a busy repository](bugs/fixed/old-client-cannot-delete-a-busy-repo.md)
 1. [Refs could not be listed at a position after 250,000 had changed](bugs/fixed/old-positions.md)
+1. [One agent could keep a merge queue from landing anything](bugs/fixed/one-agent-stalls-a-queue.md)
 1. [One repository's lost file failed the list of all, and so the backup of all](bugs/fixed/one-loss-stops-the-list.md)
 1. [One LFS object that the target refused stopped the mirror of every ref](bugs/fixed/one-refused-lfs-object-stops-a-mirror.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
@@ -1007,12 +1014,14 @@
 1. [An administrator could not clone a suspended owner's public repository](bugs/fixed/suspension-shuts-out-the-administrator.md)
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
+1. [A change for a thirty-third queue was dropped](bugs/fixed/thirty-third-queue-drops-a-change.md)
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two copies of a deletion refused each other](bugs/fixed/twin-deletions-refuse-each-other.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
 1. [A deletion of format 4 was forgotten within its window, at its undelete](bugs/fixed/undelete-forgets-a-deletion-of-format-4.md)
 1. [An undelete forgot which packs were never searched](bugs/fixed/undelete-forgets-unsearched-packs.md)
 1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
+1. [An undelete left waiting landings with no end](bugs/fixed/undelete-leaves-a-wait-with-no-end.md)
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
