@@ -845,6 +845,7 @@
 1. [An idle fork was merged for ever](bugs/fixed/fork-merges-for-ever.md)
 1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
+1. [A fork of one branch refused honest landings once its parent was gone](bugs/fixed/fork-without-its-parent-refuses-landings.md)
 1. [A fork took two of the requests that its source's owner is allowed](bugs/fixed/forks-count-twice-against-a-limit.md)
 1. [Four owners' slow receivers delayed everyone's webhooks](bugs/fixed/four-owners-fill-the-senders.md)
 1. [A push failed for an LFS object that its pusher had uploaded to the free name](bugs/fixed/free-names-upload-is-wanted-again.md)

@@ -218,6 +218,8 @@ func TestForkOfOneBranchAsksItsParentWhatHasLanded(t *testing.T) {
 	n.bob.Pipe([]byte(stream.String()), "fast-import", "--quiet")
 	early := c.Clone(t, n.remote)
 	early.Commit(files{"early": "1"})
+	honest := c.Clone(t, n.remote)
+	honest.Commit(files{"honest": "1"})
 	id := land(t, n.bob, n.remote, "strategy=squash")
 	mustDo(t, c, http.MethodPost, n.name+"/forks", `{"name": "acme/fork", "default_branch_only": true}`)
 	mustDo(t, c, http.MethodPost, "acme/fork/forks", `{"name": "acme/second", "default_branch_only": true}`)
@@ -231,6 +233,7 @@ func TestForkOfOneBranchAsksItsParentWhatHasLanded(t *testing.T) {
 	mustDo(t, c, http.MethodDelete, n.name+"?since=any", "")
 	seed(t, c, n.remote, files{"later": "1"})
 	n.bob.Fails("before this fork was made", "push", "-o", "strategy=squash", fork, forMain)
+	land(t, honest, fork, "strategy=squash") // No commit before the fork has touched its file.
 	one, other := c.Clone(t, fork), c.Clone(t, fork)
 	one.Commit(files{"one": "1"})
 	other.Commit(files{"two": "2"})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -39,13 +40,72 @@ func (k *stack) inheritedOf(d *draft, o *order, p parting) (_ successors, isWhol
 			return err
 		})
 		if errors.Is(err, errParentIsGone) {
-			return found, false, nil
+			mayHave, err := k.mayHaveLandedBeforeFork(d, p)
+			return found, !mayHave, err
 		} else if err != nil {
 			return nil, false, cmp.Or(context.Cause(k.ctx), unreadable("the fork's parent", err))
 		}
 	}
 	o.inherited = found
 	return found, true, nil
+}
+
+// mayHaveLandedBeforeFork is false if none of a source's files was changed between its leaving the branch and the fork.
+func (k *stack) mayHaveLandedBeforeFork(d *draft, p parting) (bool, error) {
+	var next []git.ID
+	for forkedAt, err := range k.snapshot.SuccessorsOf(wal.Unrecorded) {
+		if err != nil {
+			return false, err
+		}
+		next = append(next, forkedAt)
+	}
+	// The search has a budget of its own, and one that gives up has found nothing out.
+	search := newDraft(k.ctx, d.hash, d.all, nil, k.added)
+	for seen := map[git.ID]bool{}; len(next) > 0; next = next[1:] {
+		if seen[next[0]] {
+			continue
+		}
+		seen[next[0]] = true
+		if isLater, err := k.hasAlone(d, next[0], p); err != nil {
+			return false, err
+		} else if !isLater {
+			continue
+		}
+		c, err := search.commit(next[0])
+		var touches bool
+		if err == nil {
+			touches, err = search.touchesFilesOf(c, p.own)
+		}
+		if touches || errors.Is(err, errTooLarge) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		next = append(next, c.Parents...)
+	}
+	return false, nil
+}
+
+// touchesFilesOf reports whether a commit that may be a copy changes a file that one of some others does, or is empty as one of them is.
+func (d *draft) touchesFilesOf(c commitAt, others []commitAt) (bool, error) {
+	if len(c.Parents) != 1 {
+		return false, nil
+	}
+	parent, err := d.commit(c.Parents[0])
+	for i := 0; i < len(others) && err == nil; i++ {
+		var before commitAt
+		if len(others[i].Parents) > 0 {
+			before, err = d.commit(others[i].Parents[0])
+		}
+		touches := c.Tree == parent.Tree && others[i].Tree == before.Tree
+		if err == nil && !touches {
+			touches, err = d.shareAFile(treeChange{parent.Tree, c.Tree}, treeChange{before.Tree, others[i].Tree})
+		}
+		if touches {
+			return true, err
+		}
+	}
+	return false, err
 }
 
 // lacksRows reports whether a repository has left behind rows that may concern a source.
