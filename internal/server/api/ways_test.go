@@ -217,7 +217,7 @@ func TestALandingOnABranchThatIsNotInUTF8CanBeNamed(t *testing.T) {
 }
 
 func TestAForksChangeIsDroppedWithItsSource(t *testing.T) {
-	const fork, fromFork = "repos/ann/web", `, "source_repo": "ann/web"`
+	const fork, fromFork = forkPath, `, "source_repo": "ann/web"`
 	for name, withdraw := range map[string]func(g gated, change git.ID){
 		"forced":  func(g gated, _ git.ID) { g.force(fork, "fix", g.root) },
 		"deleted": func(g gated, _ git.ID) { g.force(fork, "fix", git.ID{}) },
