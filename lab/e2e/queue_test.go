@@ -17,11 +17,14 @@ import (
 	"time"
 
 	"kedge.dev/kedge/client"
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 var queueTime = flag.Duration("queue", 0, "measure a merge queue for this long, with 50 changes a second and CI runs of 10 s")
+
+var queueSpoiler = flag.Bool("spoiler", false, "with -queue, add an agent that withdraws a merged change every two seconds")
 
 // A queueRun is agents and CI around a merge queue. Each change adds one file, whose name says how it fails.
 type queueRun struct {
@@ -41,7 +44,7 @@ type queueRun struct {
 	tips         []string
 }
 
-const queueRepo = "acme/web"
+const queueRepo, spoilerPrefix = "acme/web", "refs/heads/spoiler/"
 
 // retry asks one server after another, until it is answered.
 func (r *queueRun) retry(call func(context.Context, *client.Client) error) {
@@ -138,6 +141,9 @@ func (r *queueRun) follow(after uint64) {
 				}
 			}
 			for _, w := range e.Waits {
+				if strings.HasPrefix(w.Source, spoilerPrefix) {
+					continue
+				}
 				if _, again := r.outcomes[w.Source]; again {
 					r.Errorf("%s had ended, and is now %s", w.Source, w.State)
 				} else if w.State == "waiting" {
@@ -246,6 +252,23 @@ func TestAQueueOutlastsKillsAndPauses(t *testing.T) {
 	})
 }
 
+// spoil is an agent that replaces its landing before any run of CI can end.
+func (r *queueRun) spoil() {
+	const source = spoilerPrefix + "1"
+	k := &client.Client{Server: r.c.Servers[0].URL, Token: r.c.Token, HTTP: r.c.Client()}
+	made, err := k.Commit(r.ctx, queueRepo, client.Commit{Branch: source, Message: source, Files: []client.File{{Path: "spoiler", Content: []byte("x")}}})
+	if err == nil {
+		_, err = k.Report(r.ctx, queueRepo, client.Check{Commit: made.ID, Name: "ci", State: "success"})
+	}
+	k.Token = r.c.Mint(auth.Grant{Subject: "spoiler", Repos: []string{queueRepo}, Access: auth.Write})
+	for err == nil && clock.Sleep(r.ctx, 2*time.Second) {
+		_, err = k.LandAfterChecks(r.ctx, queueRepo, client.Landing{Source: source, Target: "main", Strategy: "squash", Message: "spoil"})
+	}
+	if r.ctx.Err() == nil {
+		r.Errorf("the spoiler has stopped: %v", err)
+	}
+}
+
 func TestMeasureAQueue(t *testing.T) {
 	if *queueTime == 0 {
 		t.Skip("give -queue")
@@ -255,7 +278,12 @@ func TestMeasureAQueue(t *testing.T) {
 	c.Fault("slow,ops=put+swap,delay=30ms")
 	c.Fault("slow,ops=get,delay=10ms")
 	changes, begun := int(*queueTime/gap), time.Now()
-	r := runQueue(t, c, 10*time.Second, changes, 100, 1000, func(_ *queueRun, n int) { time.Sleep(time.Until(begun.Add(time.Duration(n) * gap))) })
+	r := runQueue(t, c, 10*time.Second, changes, 100, 1000, func(r *queueRun, n int) {
+		if n == 0 && *queueSpoiler {
+			r.work.Go(r.spoil)
+		}
+		time.Sleep(time.Until(begun.Add(time.Duration(n) * gap)))
+	})
 	var waits []time.Duration
 	perMinute := map[int]int{}
 	for source, w := range r.outcomes {

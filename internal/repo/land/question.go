@@ -15,8 +15,11 @@ import (
 // are of one change. Only the first begins a wait, and the others are questions, which change nothing. To have it wait
 // anew, a push names the wait that is over, so that push too can be repeated. The API's requests have keys instead.
 
-// AgainOption is the push option that does so.
-const AgainOption = "wait-again"
+// These push options have a landing wait, and wait anew.
+const (
+	WaitOption  = "wait"
+	AgainOption = "wait-again"
+)
 
 // answerQuestion answers a push that asks about an earlier one. If it does not ask, it is a request.
 func (l *Lander) answerQuestion(ctx context.Context, s *replica.Snapshot, o *order, r Request) (_ Result, asks bool, _ error) {
@@ -35,7 +38,7 @@ func (l *Lander) answerQuestion(ctx context.Context, s *replica.Snapshot, o *ord
 		var stored storedOrder
 		err := decoding.Unmarshal(w.Order, &stored)
 		// A push's options are all of its order, and another order replaces it.
-		return Result{Position: w.Position, ID: r.Source}, slices.Equal(withoutAgain(stored.Options), withoutAgain(r.Options)), err
+		return Result{Position: w.Position, ID: r.Source}, slices.Equal(orderIn(stored.Options), orderIn(r.Options)), err
 	}
 	k, err := l.newStack(ctx, s, r.Branch)
 	if err != nil {
@@ -45,8 +48,12 @@ func (l *Lander) answerQuestion(ctx context.Context, s *replica.Snapshot, o *ord
 	return Result{Position: s.Position, NoChange: noChange}, true, err
 }
 
-func withoutAgain(options []string) []string {
-	return slices.DeleteFunc(slices.Clone(options), func(option string) bool { return strings.HasPrefix(option, AgainOption+"=") })
+// orderIn returns a push's options, sorted, but for those that only have it wait.
+func orderIn(options []string) []string {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(options)), func(option string) bool {
+		name, _, _ := strings.Cut(option, "=")
+		return name == WaitOption || name == AgainOption
+	})
 }
 
 // tellOf returns why the branch needs no more of a change whose wait is over, or else the refusal that says how it ended.

@@ -1,10 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -442,68 +440,4 @@ func TestAnUndeleteEndsTheLandingsThatWereWaiting(t *testing.T) {
 			loseEverything(g.c)
 		}
 	})
-}
-
-// Before each run of CI ends, the agent withdraws one of its changes and adds it again.
-func TestAnAgentThatKeepsCancellingStopsNoQueue(t *testing.T) {
-	for _, changesItsName := range []bool{false, true} {
-		t.Run(fmt.Sprint(changesItsName), func(t *testing.T) {
-			c, admins := start(t, 1)
-			a := admins[0]
-			a.create()
-			for _, name := range []string{"a", "b", "honest0", "honest1", "honest2"} {
-				a.tell(a.commit(name, name, "x").ID, "success")
-			}
-			a.commit("main", "ahead", "x")
-			a.ok("PATCH "+web+"/settings", withQueue)
-			own, names := map[string]Waiting{}, 0
-			add := func(name string) {
-				if changesItsName {
-					names++
-				}
-				agent := a.with(c.Mint(auth.Grant{Subject: fmt.Sprint("agent", names), Repos: []string{"acme/web"}, Access: auth.Write}))
-				own[name] = agent.enqueue(name, `, "strategy": "squash"`)
-			}
-			add("a")
-			add("b")
-			for n := range 3 {
-				honest, runs := a.enqueue(fmt.Sprint("honest", n), ""), 0
-				for ; runs < 12 && a.outcome(honest).State == ""; runs++ {
-					var first, candidate git.ID
-					testcluster.Eventually(t, "there is a candidate", func() bool {
-						first, candidate = a.firstCandidate(), git.ID{}
-						for _, w := range a.waits() {
-							if w.Position == honest.Position {
-								candidate = w.Candidate
-							}
-						}
-						return !first.IsZero()
-					})
-					tested := cmp.Or(candidate, first)
-					files := a.ok(fmt.Sprintf("GET %s/tree?ref=%s", web, tested), "")
-					if i := slices.IndexFunc([]string{"a", "b"}, func(name string) bool { return strings.Contains(files, `"`+name+`"`) }); i >= 0 {
-						add([]string{"a", "b"}[i])
-						continue
-					}
-					a.pass(tested)
-					testcluster.Eventually(t, "main moves", func() bool { return a.value("main") == tested })
-				}
-				equal(t, fmt.Sprint("after ", runs, " runs, an honest change"), a.outcome(honest).State, "landed")
-			}
-		})
-	}
-}
-
-// firstCandidate returns the one with the fewest files, or zero.
-func (c caller) firstCandidate() (first git.ID) {
-	fewest := math.MaxInt
-	for _, w := range c.waits() {
-		if w.Candidate.IsZero() {
-			continue
-		}
-		if size := len(c.ok(fmt.Sprintf("GET %s/tree?ref=%s", web, w.Candidate), "")); size < fewest {
-			first, fewest = w.Candidate, size
-		}
-	}
-	return first
 }

@@ -25,7 +25,7 @@ type landingOptions struct {
 	unclear error
 }
 
-const dryRunOption, waitOption = "dry-run", "wait"
+const dryRunOption, waitOption = "dry-run", land.WaitOption
 
 var landingOptionNames = []string{"strategy", "message", "old", dryRunOption, waitOption, land.AgainOption, land.LiteralOption}
 
