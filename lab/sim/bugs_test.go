@@ -153,7 +153,7 @@ var bugs = []bug{
 	},
 	{
 		"timeout-is-refusal", regexp.MustCompile(`client was told`),
-		[]edit{{"replica/recover.go", `"%w: %w", ErrUnknown`, `"%v: %w", ErrUnknown`}},
+		[]edit{{"replica/recover.go", `Unwrap() error   { return ErrUnknown }`, `Unwrap() error { return nil }`}},
 	},
 	{
 		"no-deduplication", regexp.MustCompile(`after its verdict`),

@@ -8,6 +8,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // dropsPack has the store forget one push's pack once the faults have stopped, as a rollback between its upload and its swap would.
@@ -38,7 +39,7 @@ func (c *client) checkDroppedPack() {
 	switch {
 	case err == nil:
 		c.violation("push %s was acknowledged, and the store has dropped its pack", a.name)
-	case !errors.Is(err, wal.ErrHeld) || bucket.Look(context.Background(), c.bucket, dropped) != nil:
+	case !errors.Is(replica.CauseOf(err), wal.ErrHeld) || bucket.Look(context.Background(), c.bucket, dropped) != nil:
 		c.violation("push %s did not hold the repository and write its pack again: %v", a.name, err)
 	}
 	c.count("dropped pack", 1)

@@ -34,5 +34,8 @@ func parse(data []byte) (wal.Format, error) {
 	if err == nil && format > uint64(wal.NewestFormat) {
 		err = fmt.Errorf("%w: the bucket's format level is %d, and this build knows only %d; upgrade it", wal.ErrVersion, format, wal.NewestFormat)
 	}
+	if err == nil && format < legacy.Oldest { // As when "10" has been cut short.
+		err = fmt.Errorf("%d is no format level", format)
+	}
 	return wal.Format(format), err
 }
