@@ -68,7 +68,7 @@ func TestNoCopyCarriesTheServersRefs(t *testing.T) {
 	checkHasNoServersRefs(t, work, s.Remote("acme/imported"))
 	w.run("import", "--replace", "acme/imported", clone)
 	checkHasNoServersRefs(t, work, s.Remote("acme/imported"))
-	bundle := work.Git("-C", clone, "bundle", "create", "-q", "-", "--all")
+	bundle := string(work.Pipe(nil, "-C", clone, "bundle", "create", "-q", "-", "--all"))
 	if status, answer := s.Do(http.MethodPut, "/api/v1/repos/acme/imported/bundle", c.Token, strings.NewReader(bundle)); status != http.StatusOK {
 		t.Fatal(status, answer)
 	}
