@@ -28,3 +28,15 @@ To wait anew, a push names the position of the wait that is over. A bare switch 
 - **A stale revert** could be found in the events since its wait began. The log ends it instead: that is at once, and needs no retention.
 - **An undo on top of a waiting change** could be merged after that change. But the first may still fail, or be among a search's suspects, and a queue without a chain cannot park. It is refused.
 - **A wait with nothing to do** first got a 201, on paper. Programs that follow a 202 would have broken, so it begins, and ends in the next entry.
+
+## What it cost
+
+`go test ./lab/e2e -run TestMeasureAQueue -v -queue 3m` offers 50 changes a second, with CI runs of 10 s. `-spoiler` adds an agent that replaces a landing which has passed, every two seconds. Each row is one run. The three ran at once, on 11 cores of a shared machine.
+
+| build | changes landed in the two whole minutes | runs of CI for each | median wait | p99 |
+|---|---|---|---|---|
+| 81d06a91 | 2,944 and 2,944 | 1.034 | 23.4 s | 53.0 s |
+| With these fixes | 2,880 and 3,008 | 1.034 | 23.8 s | 53.1 s |
+| The same, beside the spoiler | 2,880 and 2,992 | 1.035 | 23.8 s | 53.6 s |
+
+Changes from forks, and a spoiler that takes new names, were not measured.
