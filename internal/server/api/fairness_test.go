@@ -76,3 +76,19 @@ func (c caller) firstCandidate() (first git.ID) {
 	}
 	return first
 }
+
+// Each server's writes fail in turn, so those of the repository's first-ranked one do.
+func TestAQueueMovesWhileAServerCannotWrite(t *testing.T) {
+	for broken := range 2 {
+		t.Run(fmt.Sprint(broken), func(t *testing.T) {
+			c, admins := start(t, 2)
+			a := admins[1-broken]
+			a.create()
+			change := a.commit("change", "change", "x").ID
+			a.ok("PATCH "+web+"/settings", withQueue)
+			w := a.enqueue("change", "")
+			c.Fault(fmt.Sprintf("error,ops=put+swap+delete,client=s%d", broken))
+			equal(t, "main", a.finish(w).New, change)
+		})
+	}
+}

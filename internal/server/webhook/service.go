@@ -145,6 +145,7 @@ func New(config Config) *Service {
 		return nil, err
 	})
 	config.Peers.Handle(checkCall, s.checkForPeer)
+	config.Peers.Handle(passCall, s.landForPeer)
 	s.work.Go(s.recoverWork)
 	s.work.Go(s.keepPatrolling)
 	return s
@@ -203,20 +204,6 @@ func (s *Service) startSenders(repo wal.Repo) (caughtUp bool, err error) {
 		return nil
 	})
 	return caughtUp, err
-}
-
-// startLandings leaves a failure to the next commit or patrol, so that one landing's pauses hold up no other.
-func (s *Service) startLandings(state *wal.State) {
-	if !state.HasReadyLandings() {
-		return
-	}
-	repo := state.Repo
-	s.start(task{repo: repo, lands: true}, func() error {
-		if err := s.config.LandReady(s.ctx, repo); err != nil && s.ctx.Err() == nil {
-			s.config.Log.Warn("a waiting landing failed, and will be retried", "repo", repo, "error", err)
-		}
-		return nil
-	})
 }
 
 func (s *Service) confirmed(repo wal.Repo, fn func(*propose.Proposer, *wal.State) error) error {
