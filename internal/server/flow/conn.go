@@ -125,6 +125,8 @@ type Conn struct {
 	unpaid time.Duration
 	// stopped makes every read fail, so that package http closes the connection once it has answered.
 	stopped atomic.Bool
+	// streamed says that its last request's body has no stated length.
+	streamed atomic.Bool
 	// corked says that the kernel sends only full segments.
 	corked atomic.Bool
 	// heldByClient is the kernel's count of the time for which the client's window has been full.

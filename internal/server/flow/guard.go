@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -99,6 +100,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		r = r.WithContext(hangup.Begin(r.Context()))
 	}
+	conn.streamed.Store(r.ContentLength < 0)
 	if g.conns.closing.Load() {
 		w.Header().Set("Connection", "close")
 	}
@@ -153,7 +155,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(cost.With(t.ctx, t))
 	measured := newBody(t, r)
 	r.Body = measured
-	g.handler.ServeHTTP(answer{w, t}, r)
+	g.handler.ServeHTTP(answer{w, t, measured}, r)
 	conn.uncork()
 	measured.drain(r)
 }
@@ -235,6 +237,15 @@ func (t *Ticket) begin(stage Stage, headerBytes int64) error {
 type answer struct {
 	http.ResponseWriter
 	ticket *Ticket
+	body   *body
+}
+
+// WriteHeader says so if a refusal may be the last answer on its connection. Otherwise a proxy would send another client's request into that.
+func (a answer) WriteHeader(status int) {
+	if status >= http.StatusMultipleChoices && !a.body.nearsEnd.Load() {
+		a.Header().Set("Connection", "close")
+	}
+	a.ResponseWriter.WriteHeader(status)
 }
 
 func (a answer) Write(p []byte) (total int, err error) {
@@ -286,14 +297,20 @@ type body struct {
 	ended        bool
 	// lastTurn is how much had been read when the body last waited for a processor.
 	lastTurn int64
+	// nearsEnd says that drain can surely read the rest. It is for the answer, which another goroutine may write.
+	nearsEnd atomic.Bool
 }
 
 func newBody(t *Ticket, r *http.Request) *body {
 	if r.ContentLength < 0 {
 		t.traffic.reading.maxSaved = maxSavedTime
 	}
-	return &body{ticket: t, source: r.Body, unread: r.ContentLength, ended: r.ContentLength == 0}
+	b := &body{ticket: t, source: r.Body, unread: r.ContentLength, ended: r.ContentLength == 0}
+	b.noteRest()
+	return b
 }
+
+func (b *body) noteRest() { b.nearsEnd.Store(b.ended || (b.unread >= 0 && b.unread <= maxDrainBytes)) }
 
 func (b *body) Read(p []byte) (int, error) {
 	if b.ended {
@@ -323,6 +340,7 @@ func (b *body) receive(p []byte) (int, error) {
 	b.read += int64(n)
 	b.unread -= int64(n)
 	b.ended = errors.Is(err, io.EOF)
+	b.noteRest()
 	return n, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 )
 
 const tooManyHeaders = "the request has too many headers"
@@ -86,7 +87,20 @@ func (c *textConn) refuse(w io.Writer, status int, reason string) error {
 	return io.EOF
 }
 
+// lingerTime lets a client read its answer, and stop sending.
+const lingerTime = 500 * time.Millisecond
+
+// Close closes in stages if a streamed body is left unread, or the reset could destroy the answer.
+// Package http does that itself only for a body of a stated length.
+func (c *textConn) Close() error {
+	if c.counted.stopped.Load() && c.counted.streamed.Load() && c.CloseWrite() == nil {
+		time.Sleep(lingerTime)
+	}
+	return c.Conn.Close()
+}
+
 func (c *textConn) CloseWrite() error {
+	c.counted.streamed.Store(false)
 	c.counted.ticket.Load().Pause() // Package http then sleeps.
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }

@@ -80,6 +80,10 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		return
 	}
+	if query.Has("refuse") {
+		w.WriteHeader(http.StatusTeapot)
+		return
+	}
 	err := t.Reserve("test", number("reserve"))
 	if err == nil && query.Has("read") {
 		_, err = io.Copy(io.Discard, cost.Reader(r.Context(), r.Body, number("factor"), 80*mib))
