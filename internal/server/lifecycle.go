@@ -59,9 +59,9 @@ func (s *startup) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch err := s.await(r.Context()); {
 	case errors.Is(err, errStarting):
-		flow.SayUnavailable(w, r, err.Error())
+		sayUnavailable(w, r, err.Error())
 	case err != nil:
-		flow.SayUnavailable(w, r, replica.Explain(err))
+		sayUnavailable(w, r, replica.Explain(err))
 	default:
 		s.routes.ServeHTTP(w, r)
 	}

@@ -56,14 +56,25 @@ func newObserver(r prometheus.Registerer, storage *bucket.Monitor, log *slog.Log
 	}
 }
 
-func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, handler http.HandlerFunc) {
+// nameRequest gives a request and its answer the client's id, or else a new one.
+func nameRequest(w http.ResponseWriter, r *http.Request) string {
 	id := r.Header.Get(requestIDHeader)
 	if id == "" || !validRequestID.MatchString(id) {
 		id = strconv.FormatUint(rand.Uint64(), 36)
 		r.Header.Set(requestIDHeader, id)
 	}
 	w.Header().Set(requestIDHeader, id)
-	ctx := phase.WithRequestID(r.Context(), id)
+	return id
+}
+
+// sayUnavailable refuses a request that reaches no observer.
+func sayUnavailable(w http.ResponseWriter, r *http.Request, reason string) {
+	nameRequest(w, r)
+	flow.SayUnavailable(w, r, reason)
+}
+
+func (o *observer) serve(kind string, w http.ResponseWriter, r *http.Request, handler http.HandlerFunc) {
+	ctx := phase.WithRequestID(r.Context(), nameRequest(w, r))
 	phase.Of(ctx).Note(slog.String("kind", kind))
 	trace.SpanFromContext(ctx).SetName(kind)
 	ctx = bucket.WithBudget(bucket.WithCaller(ctx, priorityOf(kind, r)))

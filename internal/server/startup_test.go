@@ -90,3 +90,17 @@ func TestStartingServerRefusesTheAPIInItsOwnForm(t *testing.T) {
 		}
 	})
 }
+
+func TestStartingServerNamesTheRequestThatItRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &startup{storage: bucket.Monitored(buckettest.NewMemory()), done: make(chan struct{})}
+		for _, given := range []string{"mine-1", ""} {
+			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/repos", nil)
+			r.Header.Set(requestIDHeader, given)
+			s.ServeHTTP(w, r)
+			if got := w.Header().Get(requestIDHeader); got == "" || (given != "" && got != given) {
+				t.Errorf("a request with the id %q is answered with %q", given, got)
+			}
+		}
+	})
+}

@@ -10,7 +10,6 @@ import (
 
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/fence"
-	"kedge.dev/kedge/internal/server/flow"
 )
 
 const (
@@ -86,6 +85,6 @@ func (s *server) refuseWhileStopped(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		flow.SayUnavailable(w, r, fence.ErrStopped.Error())
+		sayUnavailable(w, r, fence.ErrStopped.Error())
 	})
 }
