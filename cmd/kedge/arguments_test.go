@@ -86,6 +86,17 @@ func TestEmptyVariableIsRefusedUnlessItIsHarmless(t *testing.T) {
 	}
 }
 
+func TestNoVariableGivesALandingItsCondition(t *testing.T) {
+	t.Parallel()
+	for _, command := range newParser(t).Model.Leaves(false) {
+		for _, flag := range command.Flags {
+			if flag.Name == "old" && slices.Contains(flag.Envs, "KEDGE_OLD") {
+				t.Errorf("kedge %s takes --old from the environment", command.Path())
+			}
+		}
+	}
+}
+
 func TestCommaIsPartOfAName(t *testing.T) {
 	t.Parallel()
 	parser := newParser(t)

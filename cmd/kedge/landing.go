@@ -26,7 +26,7 @@ type addLandingCommand struct {
 	From     string   `placeholder:"OWNER/NAME" help:"The fork that has the source."`
 	Strategy string   `default:"merge" enum:"merge,rebase,squash,fast-forward" help:"One of merge, rebase, squash and fast-forward."`
 	Message  string   `help:"The message of a merge commit or a squash."`
-	Old      string   `placeholder:"ID" help:"Land only if the target is then at this commit."`
+	Old      string   `env:"-" placeholder:"ID" help:"Land only if the target is then at this commit."`
 	Follow   bool     `short:"f" help:"Stay until it has landed, and fail if it is dropped."`
 	remoteFlags
 }

@@ -77,7 +77,7 @@ func explain(ctx context.Context, err error) error {
 func (o *Options) check() error {
 	o.Sparse = slices.Clone(o.Sparse)
 	for i, folder := range o.Sparse {
-		if o.Sparse[i] = path.Clean(strings.TrimSpace(folder)); !fs.ValidPath(o.Sparse[i]) {
+		if o.Sparse[i] = path.Clean(strings.TrimSpace(folder)); !fs.ValidPath(strings.ToValidUTF8(o.Sparse[i], "?")) { // Git's names are any bytes.
 			return fmt.Errorf("the sparse folder %q must be a path within the repository", folder)
 		}
 	}

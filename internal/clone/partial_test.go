@@ -116,6 +116,16 @@ func TestSparseClonesArePartial(t *testing.T) {
 	}
 }
 
+func TestASparseFolderNeedNotBeInUTF8(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.origin.Commit(map[string]string{"donn\xe9es/table": "1", "other/file": "2"})
+	o := clone.Options{Depth: 1, Sparse: []string{"donn\xe9es"}, NoTags: true}
+	r.filter = cone.Filter(o.Sparse)
+	r.serveFilters(true, asItIs)
+	r.compare(o)
+}
+
 func TestASparseCloneChecksThatAllHasCome(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
