@@ -13,12 +13,12 @@ var lastGitToRepeatNoPost = []int{2, 56}
 var gitVersion = regexp.MustCompile(`^git/(\d{1,4})\.(\d{1,4})\b`)
 
 // refusesInBody reports whether a fetch's POST is refused by an ERR line under 200, in place of its status. Git shows that line, and
-// not the body of a failed POST. But if waiting helps, a Git that can wait and repeat the POST needs the status.
+// not the body of a failed POST. But a Git that can wait and repeat the POST needs a 429, which is the only status that it repeats.
 func refusesInBody(r *http.Request, status int) bool {
-	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+	if status == http.StatusTooManyRequests {
 		return !repeatsPosts(r)
 	}
-	return status == http.StatusNotFound
+	return status == http.StatusNotFound || status == http.StatusServiceUnavailable
 }
 
 func repeatsPosts(r *http.Request) bool {
