@@ -190,13 +190,21 @@
 
 ### Open
 
+#### Lost data
+
+1. [An upload that the store confirms and drops is acknowledged](bugs/open/completed-upload-is-not-looked-for.md)
+
 #### Wrong answer
 
+1. [Each copy of an unlabelled push that moves no ref makes an event](bugs/open/idle-push-makes-two-events.md)
+1. [`kedge clone --sparse` ignores `core.ignorecase`](bugs/open/sparse-clone-ignores-ignorecase.md)
+1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
 1. [Where no row tells of a landing, some repeats are still not known](bugs/open/unrecorded-landing-with-its-own-people.md)
 
 #### Crash or hang
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
+1. [A server that can read the bucket but not write it stops waiting landings](bugs/open/server-that-cannot-write-stops-queues.md)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise
@@ -207,31 +215,46 @@
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
+1. [Several commands say nothing of a mistake, or give advice that fails](bugs/open/commands-mislead.md)
+1. [The console shows a commit of `main` as yet to land there](bugs/open/console-calls-a-landed-commit-pending.md)
+1. [Several pages of the console mislead](bugs/open/console-misleads.md)
+1. [On a phone, the console hides or clips parts of a page](bugs/open/console-on-a-phone.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
+1. [A fork takes 29 s to be refused while the store's writes fail](bugs/open/fork-outlasts-an-outage.md) (partly fixed)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
-1. [Dulwich cannot push a new ref to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
+1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
+1. [A webhook whose host resolves to a private address is accepted, and gets nothing](bugs/open/hook-to-a-private-name-is-silent.md)
+1. [One hung connection fails a fork, an undelete or a change of limits](bugs/open/hung-connection-fails-a-fork.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
+1. [Git never waits and repeats a push that is over a rate](bugs/open/limited-push-is-never-retried.md)
+1. [A depth-1 clone breaks off if its snapshot pack is evicted and lost](bugs/open/lost-snapshot-pack-breaks-a-clone.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
+1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
+1. [An overload cuts off pushes that are already logged](bugs/open/overload-cuts-off-logged-pushes.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
+1. [When part of the store is full, no push is refused](bugs/open/part-of-the-store-is-full.md)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
+1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
+1. [The access log counts a slow swap as `queued`](bugs/open/slow-swap-is-logged-as-queued.md)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
+1. [An undelete takes over a minute to be refused while the store holds its swaps](bugs/open/undelete-outlasts-an-outage.md)
 
 #### Test
 
@@ -826,6 +849,7 @@
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A drain failed a running `import --replace`](bugs/fixed/drain-fails-a-restore.md)
 1. [A peer said that it had written an earlier build's list of files in use, and had not](bugs/fixed/earlier-builds-list-not-written.md)
+1. [An early refusal closed its connection without saying so](bugs/fixed/early-answer-closes-unannounced.md)
 1. [Deletions that delete nothing are logged past every limit](bugs/fixed/empty-deletions-pass-limits.md)
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)
 1. [The store's `ExpiredToken` failed pushes and fetches](bugs/fixed/expired-token-fails-requests.md)
@@ -906,6 +930,7 @@
 1. [Large requests were cut off in a line for memory that was moving](bugs/fixed/moving-line-for-memory-refused.md)
 1. [A cold server that was in demand built no copy](bugs/fixed/never-warms.md)
 1. [In mid-upgrade, the new command could not cancel a landing](bugs/fixed/new-command-fails-on-old-server.md)
+1. [In an outage, a new Git neither tried again nor gave the reason](bugs/fixed/new-git-gets-a-bare-503.md)
 1. [A new push with LFS files was refused for 5 minutes after its name was reused](bugs/fixed/new-lfs-push-to-a-successor-refused.md)
 1. [Two namesakes that were new to the other host stopped a whole `--push`](bugs/fixed/new-namesake-pair-stops-a-push-mirror.md)
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
@@ -1001,16 +1026,19 @@
 1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
 1. [If the snapshot pack does not fit the disk, gc fails](bugs/fixed/snapshot-pack-outgrows-the-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
+1. [`kedge clone` refused a sparse folder whose name is not in UTF-8](bugs/fixed/sparse-folder-not-utf8-is-refused.md)
 1. [Damage to a snapshot pack's temporary file broke the clones under way](bugs/fixed/spooled-snapshot-cut-under-clone.md)
 1. [A released copy of a hold charged an owner for a stranger's fork](bugs/fixed/stale-copy-charges-owner.md)
 1. [A server that had stood in for the committer rewrote a busy repository, and pushes waited for seconds](bugs/fixed/stand-in-rewrites-a-busy-repository.md)
 1. [A server that could not start did not say why](bugs/fixed/start-hides-its-cause.md)
 1. [In a long outage, an overloaded server took 20 s to refuse a request](bugs/fixed/start-waits-out-a-long-outage.md)
 1. [A server that was starting refused API calls in plain text](bugs/fixed/starting-server-answers-in-text.md)
+1. [A starting server's refusal had no request id](bugs/fixed/starting-server-gives-no-id.md)
 1. [A clone that was read steadily at 5 to 20 KB/s was cut off](bugs/fixed/steady-reader-cut.md)
 1. [A few readers that had stopped kept their owner's other agents out for 11 minutes](bugs/fixed/stopped-readers-keep-others-out.md)
 1. [Stops of LFS uploads could stay in the bucket for ever](bugs/fixed/stops-never-swept.md)
 1. [Receivers' records kept every other entry out of the log](bugs/fixed/stored-records-take-the-whole-tail.md)
+1. [The refusal of a streamed request was destroyed by a reset](bugs/fixed/streamed-refusal-becomes-502.md)
 1. [A request failed with its check of `cluster/id`, though later checks had passed](bugs/fixed/stuck-check-of-the-store.md)
 1. [A token whose subject has `<` could not commit or land](bugs/fixed/subject-is-no-name.md)
 1. [An administrator could not clone a suspended owner's public repository](bugs/fixed/suspension-shuts-out-the-administrator.md)
@@ -1031,6 +1059,7 @@
 1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
 1. [One failed swap fails `gc` or leaves a pin, and a silent one hangs a fork](bugs/fixed/upkeep-stops-at-a-failed-swap.md)
 1. [Protocol v0 cannot delete an idle branch through the active view](bugs/fixed/v0-cannot-delete-an-idle-branch.md)
+1. [`KEDGE_OLD` silently set `kedge landing add --old`](bugs/fixed/variable-sets-a-landings-condition.md)
 1. [A change could wait 45 s for its verdict, where 12 are promised](bugs/fixed/verdict-outlasts-its-promise.md)
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)

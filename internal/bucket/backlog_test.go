@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/credit"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -168,4 +169,14 @@ func TestSlowOrSilentStoreCostsNoCredit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The store is not full: each call takes as long, however many there are.
+func TestStoreWithVerySlowReadsCostsNoCredit(t *testing.T) {
+	var got tally
+	withCrowd(t, func(bool) time.Duration { return 800 * time.Millisecond }, func(c *crowd) {
+		c.offer(250, 10*time.Second)
+		got = c.offer(250, 10*time.Second)
+	})
+	knownbug.ShowsIf(t, "slow-store-is-taken-for-a-full-one", got.refused > 0, fmt.Sprintf("%+v", got))
 }

@@ -3,9 +3,11 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,4 +105,121 @@ func TestFetchSendsNoSmallCopyAgainFromAmongLargeTrees(t *testing.T) {
 	}
 	sent := bytesToFetchACopy(t, size, others)
 	knownbug.ShowsIf(t, "cheap-copies-sent-again", sent > size/2, fmt.Sprint("the pack has ", sent, " bytes"))
+}
+
+func TestFetchWithAFilterOfTreesGetsDeltas(t *testing.T) {
+	c := start(t, config{})
+	remote, content := c.Servers[0].Remote("acme/web"), noise(64<<10)
+	r := seed(t, c, remote, files{"f": content})
+	sent := map[string]int{}
+	clones := map[string]*repo{"whole": c.Clone(t, remote), "filtered": c.Clone(t, "--filter=tree:2", remote)}
+	r.Commit(files{"f": content + "more"})
+	r.Git("push", remote, "main")
+	for name, clone := range clones {
+		trace := filepath.Join(t.TempDir(), "pack")
+		clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
+		clone.Git("fetch")
+		pack, err := os.ReadFile(trace)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sent[name] = len(pack)
+	}
+	if sent["whole"] > len(content)/2 {
+		t.Fatalf("even a whole clone is sent %d bytes", sent["whole"])
+	}
+	knownbug.ShowsIf(t, "fetches-still-larger-than-stock", sent["filtered"] > len(content)/2, fmt.Sprint("the bytes sent are ", sent))
+}
+
+func TestSubmoduleOfABranchIsNotItsParentThoughTheViewHasRefs(t *testing.T) {
+	c := start(t, config{})
+	parent := withBareSubmodule(t, c, "agent/42/x")
+	clone := c.Clone(t, "-b", "agent/42/x", parent+"/only/agent/42")
+	clone.Git("push", parent, "origin/main:refs/heads/agent/lib/x")
+	var filledWith string
+	if _, err := clone.Try(nil, "submodule", "update", "--init", "--remote"); err == nil {
+		filledWith = clone.Git("-C", "lib", "show", "HEAD:name")
+	} else {
+		checkSays(t, err.Error(), couldBeASubmodule)
+	}
+	knownbug.ShowsIf(t, "submodule-gets-its-parent", filledWith == "app", "lib has the files of "+filledWith)
+}
+
+func TestUnlabelledPushThatMovesNoRefMakesOneEvent(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	tip := seed(t, c, s.Remote("acme/web"), files{"f": "1"}).ID("main")
+	events := func() int { return strings.Count(administer(t, c, "log", "acme/web", "--json"), "\n") }
+	before := events()
+	for range 2 {
+		checkSays(t, postPush(s, c.Token, "acme/web", pushBody(nil, fmt.Sprint(tip, " ", tip, " refs/heads/main"))), "ok refs/heads/main")
+	}
+	made := events() - before
+	knownbug.ShowsIf(t, "idle-push-makes-two-events", made > 1, fmt.Sprint("its two copies made ", made, " events"))
+}
+
+// A test has no name server. So the hook is made while private addresses are allowed, and then meets the same refusal as such a name does.
+func TestHookThatCannotBePostedToSaysWhy(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	restart := func(flags ...string) {
+		s.Stop()
+		s.Flags = flags
+		s.Start()
+	}
+	restart("--webhook-private")
+	administer(t, c, "hook", "add", "acme/web", newInbox(t).URL)
+	restart()
+	r.Git("push", s.Remote("acme/web"), "main:topic")
+	testcluster.Eventually(t, "the post to be refused", func() bool { return strings.Contains(s.Log(), "the address is private") })
+	_, answer := s.Do(http.MethodGet, "/api/v1/repos/acme/web/hooks", c.Token, nil)
+	told := administer(t, c, "hook", "list", "acme/web") + answer
+	knownbug.ShowsIf(t, "hook-to-a-private-name-is-silent", !strings.Contains(told, "private"), "its owner sees only "+told)
+}
+
+func TestCommandsSayThatARefIsNotWhatWasTyped(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	seed(t, c, remote, files{"f": "1"}).Git("push", remote, "main:refs/tags/v1")
+	checkSays(t, administer(t, c, "audit", "acme/web", "--ref", "refs/tags/v1"), "v1")
+	for name, command := range map[string]string{"a mistyped branch": "landing candidates acme/web mian", "a tag": "audit acme/web --ref v1"} {
+		t.Run(name, func(t *testing.T) {
+			out, err := c.Kedge(append(strings.Fields(command), "--server", c.Servers[0].URL, "--token", c.Token)...)
+			knownbug.ShowsIf(t, "commands-mislead", out == "" && err == nil, "kedge "+command+" prints nothing, and succeeds")
+		})
+	}
+}
+
+func TestBytesAfterAPackAreIgnoredAsByStockGit(t *testing.T) {
+	c := start(t, config{})
+	s := c.Servers[0]
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	tip := r.Commit(files{"f": "2"})
+	pack := r.Pack("main", "^main~")
+	push := func(pack []byte) string {
+		return postPush(s, c.Token, "acme/web", pushBody(pack, fmt.Sprint(zero, " ", tip, " refs/heads/topic")))
+	}
+	answer := push(append(slices.Clone(pack), "more"...))
+	refused := !strings.Contains(answer, "ok refs/heads/topic")
+	if refused {
+		checkSays(t, push(pack), "ok refs/heads/topic")
+	}
+	knownbug.ShowsIf(t, "odd-pushes-are-refused", refused, answer)
+}
+
+func TestSparseCloneHeedsIgnoreCase(t *testing.T) {
+	c := start(t, config{Env: []string{"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=core.ignorecase", "GIT_CONFIG_VALUE_0=true", "PATH=" + os.Getenv("PATH")}})
+	remote, dir := c.Servers[0].Remote("acme/web"), filepath.Join(t.TempDir(), "clone")
+	seed(t, c, remote, files{"docs/a": "1", "src/b": "2"})
+	byGit := c.Clone(t, "-c", "core.ignorecase=true", "--sparse", remote)
+	byGit.Git("sparse-checkout", "set", "--cone", "Docs")
+	if _, err := os.Stat(filepath.Join(byGit.Dir, "docs/a")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Kedge("clone", "--depth", "1", "--sparse", "Docs", remote, dir); err != nil {
+		t.Fatal(err)
+	}
+	_, err := os.Stat(filepath.Join(dir, "docs/a"))
+	knownbug.ShowsAs(t, "sparse-clone-ignores-ignorecase", err, "no such file")
 }

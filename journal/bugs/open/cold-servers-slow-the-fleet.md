@@ -8,4 +8,4 @@
 - **Tried:** [Pacing a zone's return](../fixed/zone-returns-at-once.md), and giving a newcomer no role for half a minute. Both held in the simulated fleet, and not here.
 - **Fix:** [Demand decides what a server reads](../../decisions/demand-decides-what-is-read.md). With its first part, a zone's return slowed mostly the returning servers, for 13 s. 
 - **Left:** [At full size](../../measurements/where-the-time-goes.md#the-other-targets) the other servers now ride out a zone's return. But when all restart with empty disks in two minutes, the p99 still reaches 25 s, and three clones timed out. That is not traced.
-- **Test:** `TestOnlyABusyServerOfManyBuildsACopy`, `TestBulkInALargeZoneFillsALinkButNotItsQueue` and `TestNewServerOfALargeFleetOpensItsBusyRepositoriesFirst`. The simulated fleet shows it with a real history, `-stores 1` and the story `kill`.
+- **Test:** None shows what is left, since it needs hundreds of machines and its cause is unknown. The fix has `TestOnlyABusyServerOfManyBuildsACopy`, `TestBulkInALargeZoneFillsALinkButNotItsQueue` and `TestNewServerOfALargeFleetOpensItsBusyRepositoriesFirst`. The simulated fleet shows it with a real history, `-stores 1` and the story `kill`.

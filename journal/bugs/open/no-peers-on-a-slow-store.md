@@ -9,5 +9,5 @@
   A server with no peers also [announces beside its first attempt](../../decisions/lone-servers.md), so its push takes three writes.
 - **Tried:** A newcomer that listed markers before its first swap, and yielded if there were any, did no better. A wait of up to 45 s left none unknown, but [broke a promise](../fixed/verdict-outlasts-its-promise.md), and was undone.
 - **Left:** When the store turns slow, the committer's swaps time out and the others race. Of 23 simulated runs of 16 servers at 2 s a write, three left up to 9 of 250 pushes unknown. At 3 s every run did. Such servers also [race for a branch on which they all land](slow-store-refuses-racing-commits.md).
-- **Test:** `TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps` in `commit`. `TestServerWithoutPeersCommitsInTimeWhereOthersDo` has one such server beside a busy committer, at 3.5 s a write. What is left shows in `go test ./lab/fleet -run TestFleet -servers 16 -peerless -story slow -write-delay 3s -pushes 5`.
+- **Test:** `TestWinnerOnASlowStoreAdoptsALateMarkerWithoutAPauseInItsSwaps` in `commit`. `TestServerWithoutPeersCommitsInTimeWhereOthersDo` has one such server beside a busy committer, at 3.5 s a write. `TestServersWithoutPeersKnowEveryOutcomeOnASlowStore` in `server` is expected to fail. What is left also shows in `go test ./lab/fleet -run TestFleet -servers 16 -peerless -story slow -write-delay 3s -pushes 5`.
 - **Cost:** Only while a write takes 200 ms or more, about nine listings follow a quiet push.

@@ -15,4 +15,5 @@
   [That is fixed,](../fixed/slow-replica-leaves-outcomes-unknown.md) and so are [most late refusals.](../../decisions/what-an-overload-costs.md) The lower rate is left, and a storm of handshakes.
 - **With those fixes,** [ten minutes at 20,000 a second still left 950 unknown,](../../measurements/where-the-time-goes.md#thousands-of-pushes) in one stall. When some of a bucket's stores seem to have filled, pushes were not refused, and 532,074 were unknown. The peak of four servers may also have fallen.
 - **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
+  `TestServerThatStallsLearnsItsVerdictFromTheCommitter` in `server` is expected to fail: a receiver whose store stalls leaves an outcome unknown that its committer knows.
   No test shows the lower rate, since a fake clock charges nothing for a refusal.

@@ -16,6 +16,8 @@
   | [Several servers committed](../../measurements/full-size-rehearsal.md) in a failover's first three seconds. | Not staged again. [Overload makes rivals too](overload-slows-the-committer.md). |
   | On 18 and 19 servers under faults, [seven pushes through healthy ones ended unknown](../../reviews/format-8-checked.md#the-checks) after 12 s. | Three more runs did not repeat it. The machine was overloaded. [A later one](../../reviews/third-session-checked.md#the-checks) failed 86 requests of 55,882, as one healthy replica stood still for 12 s. Two causes of such outcomes were staged since: [a peer that has lost the store](../fixed/replica-waits-for-a-stuck-owner.md), and [overload alone](overload-slows-the-committer.md). A paused peer caused none in two runs. |
   | Pushes at 250 a second through a total throttle of 4.5 s [got 98 refusals and 10 unknown outcomes](../../reviews/third-session-checked.md#the-checks). | None failed in nine more such throttles, on one, three and eight servers. |
+  | At the end of ten minutes at 20,000 pushes a second, [3,841 fetches timed out](../../measurements/where-the-time-goes.md#thousands-of-pushes). | Not run again. |
+  | A server with `--idle-after 8s` [kept 2 MB of an idle repository](../../reviews/final-check-of-format-9.md) for over 60 s, beside sweeps. | Not seen again. |
   | Everything [stood still for 15 s](../../reviews/faults-without-a-script.md) as a committer resumed, probably through the machine. | Not staged again. |
 
 - **Cause:** Unknown. A request now [logs what it awaits](../fixed/long-request-says-nothing.md) after 15 s, so the next such wait should name its own.

@@ -1,0 +1,231 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/cluster"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/server/webhook"
+)
+
+// The tests of this file show bugs that are open. Each moves to its subject's file once its bug is fixed.
+
+const openRepo wal.Repo = "acme/app"
+
+func isWrite(call buckettest.Call) bool {
+	return call.Op == buckettest.Put || call.Op == buckettest.Swap
+}
+
+// failWrites makes the server's writes under a prefix fail, until the story ends.
+func (n *node) failWrites(prefix string) {
+	n.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if isWrite(call) && strings.HasPrefix(call.Key, prefix) {
+			time.Sleep(time.Second)
+			return bucket.ErrUnavailable
+		}
+		return apply()
+	})
+	n.Cleanup(func() {
+		n.store.Intercept(nil)
+		time.Sleep(time.Minute)
+	})
+}
+
+// startMesh returns servers in the order of every repository's ranking.
+func (s *site) startMesh(havePeers bool, names ...string) (nodes []*node) {
+	mesh := meshPeers{handlers: new(sync.Map)}
+	for _, name := range names {
+		mesh.all = append(mesh.all, cluster.Member{Name: name})
+	}
+	for _, mesh.self = range mesh.all {
+		var others peers = mesh
+		if !havePeers {
+			others = cutOffPeers{mesh}
+		}
+		var hooks *webhook.Service
+		nodes = append(nodes, s.startServing(others, func(inner *server, n *node) *http.Server {
+			hooks = webhook.New(webhook.Config{
+				DataKey: inner.dataKey, Bucket: inner.bucket, Replicas: inner.replicas, Peers: others, Now: inner.Now, Log: inner.Log,
+				SharedHooks: inner.revoked.SharedHooks, LandReady: inner.gate.Lander.LandReady, Metrics: inner.metrics,
+			})
+			inner.hooks = hooks
+			web := &http.Server{Handler: inner.clientRoutes(http.NotFoundHandler())}
+			go web.Serve(n)
+			return web
+		}))
+		s.Cleanup(hooks.Close)
+	}
+	return nodes
+}
+
+func isUnknown(err error) bool { return err != nil && strings.Contains(err.Error(), "unknown_outcome") }
+
+func TestChangesAreRefusedOncePartOfTheStoreIsFull(t *testing.T) {
+	thirdCommit := func(prefix string) (err error) {
+		atSite(t, func(s *site) {
+			n := s.start()
+			n.create(openRepo)
+			time.Sleep(time.Minute)
+			n.failWrites(prefix)
+			for i := range 3 {
+				_, err = n.ask("POST "+apiOf(openRepo)+"/commits", adding(fmt.Sprint("file", i)))
+			}
+		})
+		return err
+	}
+	if err := thirdCommit(""); !strings.Contains(fmt.Sprint(err), "503") {
+		t.Fatalf("on a store that is all full, got %v; want a refusal", err)
+	}
+	err := thirdCommit("index/")
+	knownbug.ShowsIf(t, "part-of-the-store-is-full", isUnknown(err), fmt.Sprint(err))
+}
+
+func TestPassedChangeLandsThoughTheFirstServerCannotWrite(t *testing.T) {
+	lands := func(canWrite bool) (landed bool) {
+		atSite(t, func(s *site) {
+			nodes := s.startMesh(true, "a", "b")
+			n, api := nodes[1], apiOf(openRepo)
+			n.create(openRepo)
+			n.do("POST "+api+"/commits", `{"branch": "topic", "base": "main", "message": "m", "files": [{"path": "change", "content": "1"}]}`)
+			n.do("PATCH "+api+"/settings", `{"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}]}]}`)
+			n.do("POST "+api+"/merges", `{"source": "topic", "target": "main", "wait_for_checks": true}`)
+			time.Sleep(time.Minute)
+			if !canWrite {
+				nodes[0].failWrites("")
+			}
+			n.do("POST "+api+"/checks", fmt.Sprintf(`{"commit": %q, "name": "ci", "state": "success"}`, idIn(n.do("GET "+api+"/refs/topic", ""))))
+			time.Sleep(10 * time.Minute)
+			n.do("POST "+api+"/commits", `{"branch": "other", "base": "main", "message": "m", "files": [{"path": "other", "content": "1"}]}`)
+			_, err := n.ask("GET "+api+"/files/change", "")
+			landed = err == nil
+		})
+		return landed
+	}
+	if !lands(true) {
+		t.Fatal("the change does not land on a sound cluster")
+	}
+	knownbug.ShowsIf(t, "server-that-cannot-write-stops-queues", !lands(false), "it still waits after ten minutes")
+}
+
+// Each commit has a branch of its own, so that only the log is raced for.
+func TestServersWithoutPeersKnowEveryOutcomeOnASlowStore(t *testing.T) {
+	unknownAt := func(writeTime time.Duration) int64 {
+		var unknown atomic.Int64
+		atSite(t, func(s *site) {
+			nodes := s.startMesh(false, "a", "b", "c", "d")
+			nodes[0].create(openRepo)
+			for _, n := range nodes {
+				n.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+					if isWrite(call) {
+						time.Sleep(writeTime)
+					}
+					return apply()
+				})
+			}
+			var commits sync.WaitGroup
+			for i := range 40 {
+				commits.Go(func() {
+					body := fmt.Sprintf(`{"branch": "b%d", "base": "main", "message": "m", "files": [{"path": "f", "content": "1"}]}`, i)
+					if _, err := nodes[i%len(nodes)].ask("POST "+apiOf(openRepo)+"/commits", body); isUnknown(err) {
+						unknown.Add(1)
+					}
+				})
+				time.Sleep(time.Second / 2)
+			}
+			commits.Wait()
+			for _, n := range nodes {
+				n.store.Intercept(nil)
+			}
+			time.Sleep(time.Minute)
+		})
+		return unknown.Load()
+	}
+	if n := unknownAt(50 * time.Millisecond); n > 0 {
+		t.Fatalf("%d outcomes are unknown on a fast store", n)
+	}
+	// The servers' waits are random, so one race might leave none.
+	var unknown int64
+	for race := 0; race < 30 && unknown == 0; race++ {
+		unknown = unknownAt(3 * time.Second)
+	}
+	knownbug.ShowsIf(t, "no-peers-on-a-slow-store", unknown > 0, fmt.Sprint(unknown, " outcomes are unknown"))
+}
+
+// The receiver's calls to the store stall as the committer logs its entry. It still reaches the committer, which knows the verdict.
+func TestServerThatStallsLearnsItsVerdictFromTheCommitter(t *testing.T) {
+	var answered error
+	atSite(t, func(s *site) {
+		nodes := s.startMesh(true, "a", "b")
+		committer, receiver := nodes[0], nodes[1]
+		receiver.create(openRepo)
+		time.Sleep(time.Minute)
+		var stalled atomic.Bool
+		committer.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Swap {
+				stalled.Store(true)
+				committer.store.Intercept(nil)
+			}
+			return apply()
+		})
+		receiver.store.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+			if stalled.Load() {
+				time.Sleep(20 * time.Second)
+			}
+			return apply()
+		})
+		_, answered = receiver.ask("POST "+apiOf(openRepo)+"/commits", adding("file"))
+		stalled.Store(false)
+		committer.do("GET "+apiOf(openRepo)+"/files/file", "")
+		time.Sleep(time.Minute)
+	})
+	knownbug.ShowsAs(t, "overload-slows-the-committer", answered, "unknown_outcome")
+}
+
+// The store confirms the write and keeps nothing, as Ceph does if a lifecycle rule aborts an upload as it completes.
+func TestLFSUploadThatTheStoreHasDroppedIsNotAcknowledged(t *testing.T) {
+	var uploading, downloading error
+	atSite(t, func(s *site) {
+		n, path := s.start(), lfsOf(openRepo, "dropped")
+		n.create(openRepo)
+		n.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put && strings.Contains(call.Key, oidOf("dropped")) {
+				return nil
+			}
+			return apply()
+		})
+		_, uploading = n.ask("PUT "+path, "dropped")
+		_, downloading = s.start().ask("GET "+path, "")
+	})
+	if downloading == nil {
+		t.Fatal("the store has kept the object")
+	}
+	knownbug.ShowsIf(t, "completed-upload-is-not-looked-for", uploading == nil, fmt.Sprint("the upload succeeded, and then: ", downloading))
+}
+
+// Git waits and tries again only if a push's listing gets 429.
+func TestPushThatIsOverItsRateIsToldToWait(t *testing.T) {
+	w := newWorld(t)
+	var answers []string
+	for _, route := range []string{"GET /{owner}/{name}.git/info/refs?service=git-receive-pack", "POST /{owner}/{name}.git/git-receive-pack"} {
+		s := w.newScene(doorRows[route], doorEvent{})
+		s.useUpRate()
+		_, answer := s.ask(route, doorRows[route])
+		answers = append(answers, answer)
+	}
+	if !strings.Contains(answers[1], "requests limit") {
+		t.Fatalf("the push is not over its rate: %.400s", answers[1])
+	}
+	isTold := slices.ContainsFunc(answers, func(answer string) bool { return strings.HasPrefix(answer, "429") })
+	knownbug.ShowsIf(t, "limited-push-is-never-retried", !isTold, "neither of its requests gets 429")
+}
