@@ -13,6 +13,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -222,4 +223,24 @@ func TestSparseCloneHeedsIgnoreCase(t *testing.T) {
 	}
 	_, err := os.Stat(filepath.Join(dir, "docs/a"))
 	knownbug.ShowsAs(t, "sparse-clone-ignores-ignorecase", err, "no such file")
+}
+
+func TestServersOfTwoReleasesGiveAKeyOneAnswer(t *testing.T) {
+	c := start(t, config{Level: int(wal.Format8)})
+	c.Program = testcluster.Release(t, wal.Format8)
+	s, old := c.Servers[0], c.Add()
+	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+	r.Commit(files{"f": "2"})
+	r.Git("push", s.Remote("acme/web"), "main:topic")
+	administer(t, c, "repo", "set", "acme/web", `protections=[{"pattern": "main", "required_checks": [{"name": "ci"}]}]`)
+	ask := func(s *server) string {
+		body := strings.NewReader(`{"source": "topic", "target": "main", "wait_for_checks": true}`)
+		status, answer := s.Do(http.MethodPost, "/api/v1/repos/acme/web/merges", c.Token, body, "Idempotency-Key", "k")
+		if status != http.StatusAccepted {
+			t.Fatal(status, answer)
+		}
+		return answer
+	}
+	first, repeat := ask(old), ask(s)
+	knownbug.ShowsIf(t, "upgrade-changes-a-keys-answer", first != repeat, first+" became "+repeat)
 }
