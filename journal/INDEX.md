@@ -255,6 +255,7 @@
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
 1. [An undelete takes over a minute to be refused while the store holds its swaps](bugs/open/undelete-outlasts-an-outage.md)
+1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
 
 #### Test
 
