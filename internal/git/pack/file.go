@@ -28,6 +28,8 @@ type File struct {
 	tailCheck Checking
 	// hasIndex says that no lookup can wait any more, unless it meets damage.
 	hasIndex atomic.Bool
+	// lostGraph is set by [GraphError.DoWithout].
+	lostGraph atomic.Bool
 	// keys is those of a small pack in memory, once it has joined a group, or of one from [WithPrefixes]. Each fold indexes it again, while every request waits.
 	keys atomic.Pointer[[]groupKey]
 	// odd is nil until [Set.WithoutOddPointer] has looked here.

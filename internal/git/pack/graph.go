@@ -18,7 +18,18 @@ const (
 )
 
 // HasGraph reports whether an open pack has its commit graph in its index. One from [Salvage] does without.
-func (f *File) HasGraph() bool { return f.GraphBytes() > 0 && f.soundRows == nil }
+func (f *File) HasGraph() bool { return f.GraphBytes() > 0 && f.soundRows == nil && !f.lostGraph.Load() }
+
+// A GraphError is a failure to read the graph of a pack.
+type GraphError struct {
+	error
+	file *File
+}
+
+func (e *GraphError) Unwrap() error { return e.error }
+
+// DoWithout has the pack read from now on as one that has no graph.
+func (e *GraphError) DoWithout() { e.file.lostGraph.Store(true) }
 
 // GraphBytes returns the length of that. It is zero until the pack is open.
 func (f *File) GraphBytes() int64 {
@@ -34,7 +45,10 @@ func (f *File) ReadGraph(ctx context.Context, dst []byte, offset int64) error {
 	if f.tryRepair(ctx, err) {
 		err = f.readGraphOnce(ctx, dst, offset)
 	}
-	return f.goneIfSwept(err)
+	if err != nil {
+		return &GraphError{f.goneIfSwept(err), f}
+	}
+	return nil
 }
 
 func (f *File) readGraphOnce(ctx context.Context, dst []byte, offset int64) (err error) {

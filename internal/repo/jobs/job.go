@@ -214,6 +214,12 @@ func (j *Job) retryable(err error) bool {
 	if errors.Is(replica.CauseOf(err), bucket.ErrUnavailable) {
 		return false // Someone may be waiting for the job.
 	}
+	// The trees say all that a graph does, so its damage in the bucket need not stop a repack.
+	isRepack := slices.Contains([]Task{TaskCollect, TaskRescue, TaskSeal, TaskMerge}, j.Task)
+	if damage, ok := errors.AsType[*pack.GraphError](err); ok && isRepack && errors.Is(err, bucket.ErrMismatch) {
+		damage.DoWithout()
+		return true
+	}
 	return errors.Is(err, replica.ErrOvertaken) || errors.Is(err, scratch.ErrDamaged) || errors.Is(err, replica.ErrUnknown) || j.Replica.Recover(err)
 }
 

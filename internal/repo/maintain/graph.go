@@ -120,7 +120,7 @@ func (j *job) lackingGraphs(ctx context.Context, snap *replica.Snapshot, quiet b
 	if snap.Life != wal.Alive {
 		return nil, nil
 	}
-	packs := snap.Mergeable()
+	packs, sealed := snap.Mergeable(), snap.SealedPacks()
 	files, err := snap.Files(ctx, packs)
 	if err != nil || jobs.CountObjects(files) < derive.MinGraphObjects {
 		return nil, err
@@ -129,6 +129,7 @@ func (j *job) lackingGraphs(ctx context.Context, snap *replica.Snapshot, quiet b
 		objects := files[i].Len()
 		switch {
 		case p.LargeBlobs, p.Condemned, files[i].HasGraph(), objects < minQuietGraphedObjects:
+		case i < sealed && files[i].GraphBytes() > 0: // Its graph is damaged, and a copy would be no segment.
 		case !quiet && objects < minGraphedObjects:
 		case j.fast && p.Link.Size < largePackBytes: // It is merged within a minute or two.
 		case isLent(snap.State, p) && (j.Unasked || objects < minBorrowedGraphedObjects):

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/graph"
@@ -303,5 +304,40 @@ func TestVerifyFindsAGraphThatIsWrong(t *testing.T) {
 		if _, err := s.Verify(w.Context(), testRepo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), "changes") {
 			t.Fatalf("verify gave %v, want it to report the commit's changes", err)
 		}
+	})
+}
+
+// The graph names so many objects of another pack that it has blocks of its own.
+func TestCollectionGoesRoundAGraphThatIsDamagedInTheBucket(t *testing.T) {
+	long(t)
+	inWorld(t, func(w *world) {
+		s, garbage := w.start(), blob(1, 100)
+		var files []object
+		for i := range 40000 {
+			files = append(files, blob(2+i, 4))
+		}
+		main := s.push("main", git.ID{}, holding(files))
+		s.delete("old", s.push("old", git.ID{}, adding(garbage)))
+		s.fold()
+		other := holding(files[1:])
+		other.objects = other.objects[:2]
+		s.push("other", git.ID{}, other)
+		s.fold()
+		from := w.backUp()
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			link, f := snap.Packs[1].Link, must(snap.Files(w.Context(), snap.Packs))[1]
+			if f.GraphBytes() < 3*pack.BlockBytes {
+				t.Fatalf("the graph has only %d bytes", f.GraphBytes())
+			}
+			data := bytes.Clone(must(bucket.Read(w.Context(), w.bucket, link)))
+			data[f.Size()-f.GraphBytes()/2] ^= 1
+			must(bucket.Write(w.Context(), w.bucket, link.Key, data))
+		})
+		w.outliveRetention()
+		if _, err := w.start().GC(w.Context(), testRepo, Options{}, nil); !errors.Is(err, bucket.ErrMismatch) || len(w.keysWithPartOf(garbage)) > 0 {
+			t.Errorf("gc gave %v, and left the garbage in %v; want it swept, and then the damage told", err, w.keysWithPartOf(garbage))
+		}
+		w.start().repair(from)
+		w.check(main, other.id)
 	})
 }
