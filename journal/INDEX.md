@@ -215,6 +215,7 @@
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
+1. [In a large repository, a collection can take a commit that a push was just shown](bugs/open/collected-base-among-many-refs.md)
 1. [Several commands say nothing of a mistake, or give advice that fails](bugs/open/commands-mislead.md)
 1. [The console shows a commit of `main` as yet to land there](bugs/open/console-calls-a-landed-commit-pending.md)
 1. [Several pages of the console mislead](bugs/open/console-misleads.md)
@@ -823,6 +824,7 @@
 1. [A repository with a million distinct tips could not be cloned](bugs/fixed/clone-of-many-tips.md)
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)
 1. [A cold server answered a fetch with a whole clone](bugs/fixed/cold-haves.md)
+1. [A collection took a commit that a push had just been shown](bugs/fixed/collected-base-fails-a-push.md)
 1. [Collections in quick succession starved a fork](bugs/fixed/collections-starve-a-slow-fork.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
 1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
@@ -839,6 +841,7 @@
 1. [A server took its own store for another, and broke off a clone](bugs/fixed/cut-off-check-finds-another-store.md)
 1. [A damaged LFS object in an alternate stopped an import](bugs/fixed/damaged-alternate-stops-an-import.md)
 1. [An empty file in a mirror's cache stopped it for good](bugs/fixed/damaged-cache-stops-a-mirror.md)
+1. [A graph that was damaged in the bucket stopped every collection](bugs/fixed/damaged-graph-stops-collection.md)
 1. [A clone failed if the disk damaged the index of a pack that had been swept](bugs/fixed/damaged-index-of-swept-pack.md)
 1. [With no rollback, a damaged disk can make a server refuse good tokens until it is restarted](bugs/fixed/damaged-revocations-need-a-restart.md)
 1. [In an outage of the data alone, a clone took 36 s to fail](bugs/fixed/data-outage-outlasts-15s.md)

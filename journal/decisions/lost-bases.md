@@ -37,6 +37,17 @@ The bytes of a lost base have to be in the segment once, since clones need them.
 - **That step 3 would do.** It leaves a pack that another job has claimed, and one story in eight then kept both copies.
 - **That small pushes show the fault.** A fold searches them, and turns the deltas itself. The tests have folds that only copy, as a push of 16 MiB is never folded.
 
+## On real histories
+
+Default sizes, one server, and one run each on a busy machine. Stock Git's size is that of a bare clone.
+
+| history | stock Git, MiB | packs, MiB | bucket, MiB | repacks in a second `gc` | a release branch's fetch of `master`, as a share of stock Git's |
+|---|--:|--:|--:|--:|--:|
+| Git's, in one push | 328 | 346 | 363 | 0 | 1.36 |
+| Go's, imported | 494 | 459 | 500 | 0 | 0.91 and 1.09 |
+
+Neither bucket grew in 100 idle seconds. A repository that the release of format 9 had swollen from 146 to 500 MiB was back at 146 after one `gc`.
+
 ## What it costs
 
 A seal rebuilds two or three bodies for each orphan, and a step's cache may hold as much again in bodies of over 6 MiB. A requested `gc` of 8 MiB or more scans the rows once more, and reads up to 64 blocks.

@@ -20,7 +20,7 @@ The floor for marking is one read of the indexes and graphs outside the segments
   A routine collection takes those that are mostly garbage, and of that closed list the end that gains most.
 - **Each output goes where its inputs were,** in one entry, so every prefix stays closed.
 - **The rescue asks each later pack's graph what it needs,** and reads only what it saves. A second pass, which uses no marks, checks the result against those needs.
-- **A pack with no graph is read.** That is for fresh pushes and small repositories, since a large one gets its graphs first. At level 8 it cannot, so it waits. A damaged graph fails the collection.
+- **A pack with no graph is read.** That is for fresh pushes and small repositories, since a large one gets its graphs first. At level 8 it cannot, so it waits. [So is one whose graph is damaged](../bugs/fixed/damaged-graph-stops-collection.md).
 
 ## The options
 

@@ -18,7 +18,9 @@ const (
 )
 
 // HasGraph reports whether an open pack has its commit graph in its index. One from [Salvage] does without.
-func (f *File) HasGraph() bool { return f.GraphBytes() > 0 && f.soundRows == nil && !f.lostGraph.Load() }
+func (f *File) HasGraph() bool {
+	return f.GraphBytes() > 0 && f.soundRows == nil && !f.lostGraph.Load()
+}
 
 // A GraphError is a failure to read the graph of a pack.
 type GraphError struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
+	"math"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
@@ -44,11 +45,16 @@ func (r Recent) HasBase(w Writer, id git.ID) bool {
 
 // Bases returns a few commits that a writer may have. They are its holder's, so that a token can be
 // renewed after the clone. If those are too many they are the ones of its view, or else of its token too.
-func (r Recent) Bases(w Writer) (ids []git.ID) {
+func (r Recent) Bases(w Writer) []git.ID { return r.BasesThrough(w, math.MaxInt64) }
+
+// BasesThrough returns those of them that were fetched by a position.
+func (r Recent) BasesThrough(w Writer, at Position) (ids []git.ID) {
 	for n := hashBytes; n <= len(w); n += hashBytes {
 		if group := r.basesUnder(w[:n]); len(group) <= maxWriterBases {
 			for _, base := range group {
-				ids = append(ids, base.ID)
+				if base.Used <= at {
+					ids = append(ids, base.ID)
+				}
 			}
 			break
 		}

@@ -222,11 +222,13 @@ func newBases(s *wal.State, writer wal.Writer, request *upload.Request) (bases [
 	return bases[max(0, len(bases)-maxCloneWants):]
 }
 
-// storedBases returns the caller's bases, but for those that have been collected. A push
-// that counted on one of those would be refused every time.
+// storedBases returns the caller's bases, but for those that have been collected, or soon may be. A push
+// that counted on one of those would be refused.
 func (x toucher) storedBases(s access.Confirmed) []git.ID {
 	if bases := s.Recent.Bases(x.writer()); len(bases) > 0 {
-		return storedOf(s.Objects(x.ctx), bases)
+		stored := storedOf(s.Objects(x.ctx), bases)
+		doomed := x.doomedBases(s, stored)
+		return slices.DeleteFunc(stored, func(id git.ID) bool { return doomed[id] > 0 })
 	}
 	return nil
 }

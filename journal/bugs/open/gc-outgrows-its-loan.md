@@ -12,6 +12,6 @@
   Within one pack, a step still goes to and fro. A full segment has 256 MiB, whatever the cache, and a server with a larger cache writes packs of up to 1 GiB. If the cache does not take a pack and its bases, they are read many times.
   With a cache of 8 MB and a pack of 17 MB, `gc` reads the repository 16 times over. Each of its steps would have to be a scan, lookups in the index included.
   The scratch files of one such pack, which are up to three times its size, can also take a cache of under 2 GiB past its limit.
-  If the disk itself lacks that room, each `gc` fails in sealing, and never sweeps. With 240 MB of files on a disk of 200, the bucket grew to 557 MB, and 2 of 24 pushes of 10 MB were refused. A purge still worked.
+  If the disk itself lacks that room, each `gc` fails in sealing. It [sweeps first](../fixed/linear-push-stops-gc.md), so the bucket no longer grows for that.
   The walk for path filters goes in the order of history, and a purge's search in that of the refs. Neither copies its bases. The first read 9 times over where no pack had been reversed, and the second was not measured.
 - **Test:** `TestGCReadsInProportionToAPackThatOutgrowsTheCache` and `TestGraphReadsInProportionToPacksWhoseChainsReachFar` in `maintain` are expected to fail.
