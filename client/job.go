@@ -56,6 +56,8 @@ type Purge struct {
 	Objects []string `json:"objects"`
 	// ForgetDeleted gives up the deleted repositories and forks that have one. They can then not be undeleted.
 	ForgetDeleted bool `json:"forget_deleted,omitempty"`
+	// AnyHash bans the ids even if they have another hash than the repository.
+	AnyHash bool `json:"any_hash,omitempty"`
 }
 
 // A PurgeReport says what a purge has reached.

@@ -222,6 +222,7 @@
 1. [On a phone, the console hides or clips parts of a page](bugs/open/console-on-a-phone.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
+1. [An erased repository's LFS object stays in the bucket for a fork that never had it](bugs/open/erased-repositorys-lfs-object-is-pinned.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
 1. [A fork takes 29 s to be refused while the store's writes fail](bugs/open/fork-outlasts-an-outage.md) (partly fixed)
@@ -654,6 +655,7 @@
 1. [An escaped letter took a stranger past HAProxy to the metrics](bugs/fixed/escaped-path-passes-proxy.md)
 1. [A restarted follower brought back a repository that was deleted after its cut-over](bugs/fixed/finished-mirror-revives-repository.md)
 1. [A follower could put a secret into the copy after it had carried the purge](bugs/fixed/follower-upload-outlasts-a-purge.md)
+1. [A fork or an undelete gave a name its purged LFS object again](bugs/fixed/fork-brings-back-a-purged-lfs-object.md)
 1. [A fork gave a name an object that it had banned](bugs/fixed/fork-brings-back-purged-object.md)
 1. [A writer's fork left its bans on a free name](bugs/fixed/fork-leaves-bans-on-a-name.md)
 1. [A copy of a suspended owner's repository appeared after the suspension was confirmed](bugs/fixed/fork-outlives-a-confirmed-suspension.md)
@@ -707,6 +709,8 @@
 1. [`git pull` took a writer's branch `refs/heads/release` for the protected `release`](bugs/fixed/pull-takes-a-planted-full-name.md)
 1. [After a recovery, a purge left the secret in the lost log's files](bugs/fixed/purge-after-recovery-keeps-secret.md)
 1. [On a folder store, a purge left the secret in a killed server's temporary file](bugs/fixed/purge-leaves-a-secret-in-a-folder-store.md)
+1. [A purge succeeded, and left the LFS object of an erased repository](bugs/fixed/purge-leaves-an-erased-repositorys-lfs-object.md)
+1. [A purge succeeded and left an LFS object, and an import dropped bans](bugs/fixed/purge-leaves-the-object-of-an-odd-pointer.md)
 1. [A purge passed over an old, unlisted fork whose index was lost](bugs/fixed/purge-misses-an-old-fork-without-an-index.md)
 1. [A purge misses an old fork once history has been rewritten](bugs/fixed/purge-misses-forks-after-a-rewrite.md)
 1. [A purge missed renamed repositories, and the forks from before a rename](bugs/fixed/purge-misses-renames.md)

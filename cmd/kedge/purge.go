@@ -25,9 +25,7 @@ func (*purgeCommand) Help() string {
 
 The ban binds later repositories of the name, so a fork or an undelete that would bring an object back is refused. A value that a mirror has dropped is given up if it reaches one. Until the retention window has passed, gc may free nothing in the repository.
 
-A repository keeps an LFS object while it stores another pointer to it. The purge names that pointer, so purge it too. If it says that a pointer with CRLF or an extension was not stored, name the one that Git LFS would write:
-
-    git lfs pointer --file=FILE | git hash-object --stdin
+A repository keeps an LFS object while it stores another pointer to it. The purge names that pointer, so purge it too. If it says that a pointer with an extension was not stored, an earlier release may have collected it. Then give the LFS object's own id, and the refusal names the pointer to purge.
 
 Builds before format 7 did not record every fork and undelete. A purge then changes only the repositories that it can show to be related, and reports the others that have the objects. Purge each of those by name.`
 }

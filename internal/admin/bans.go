@@ -49,7 +49,8 @@ func (r *Remote) purge(ctx context.Context, repo wal.Repo, objects []string) err
 	}
 	report, err := (*public.Client)(&r.Client).Purge(ctx, string(repo), public.Purge{Objects: objects}, func(string) {})
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Refusal().Code == "object_format" {
-		return nil // The bans are all from when the source's name had the other hash, so nothing here can be one of them.
+		// The bans are from when the source's name had the other hash, and bind its later repositories.
+		report, err = (*public.Client)(&r.Client).Purge(ctx, string(repo), public.Purge{Objects: objects, AnyHash: true}, func(string) {})
 	}
 	if err == nil && !report.Complete() {
 		return fmt.Errorf("the source's %s, but the purge here is incomplete", advisePurge(repo, objects, "are banned"))

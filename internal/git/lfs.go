@@ -35,7 +35,20 @@ func ParseLFSPointer(blob []byte) (oid string, size int64, ok bool) {
 
 // LFSPointerID returns the id of the pointer that Git LFS writes for an object, unless it has extensions.
 func LFSPointerID(h Hash, oid string, size int64) ID {
-	return h.Sum(TypeBlob, fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size))
+	return h.Sum(TypeBlob, usualLFSPointer(oid, size))
+}
+
+// LFSPointerIDs returns the ids, in every hash, of the pointers that follow from an object alone: the usual one, and that with CRLF.
+func LFSPointerIDs(oid string, size int64) (ids []ID) {
+	usual := usualLFSPointer(oid, size)
+	for _, h := range Hashes {
+		ids = append(ids, h.Sum(TypeBlob, usual), h.Sum(TypeBlob, bytes.ReplaceAll(usual, []byte("\n"), []byte("\r\n"))))
+	}
+	return ids
+}
+
+func usualLFSPointer(oid string, size int64) []byte {
+	return fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size)
 }
 
 // MayBeLFSPointer reports whether [ParseLFSPointer] may take a blob that starts so.

@@ -143,6 +143,8 @@ func TestPurgeRefusesIDsOfTheOtherHash(t *testing.T) {
 			t.Fatalf("%v: %v: %s", args, err, out)
 		}
 	}
+	_, name := s.Do("GET", "/api/v1/repos/acme/again/name", c.Token, nil)
+	checkSays(t, name, git.SHA1.Sum(git.TypeBlob, []byte("the deleted repository may have it")).String())
 }
 
 func packet(line string) string { return fmt.Sprintf("%04x%s\n", len(line)+5, line) }

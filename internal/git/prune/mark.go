@@ -34,6 +34,8 @@ type List struct {
 	// Source has them, open and in their order.
 	Source     *pack.Set
 	InParallel Runner
+	// KeepsPointer, unless nil, says which LFS pointers are needed though nothing reaches them.
+	KeepsPointer func(blob git.ID, oid string, size int64) bool
 }
 
 // A marker marks the first forms of what some roots reach, in some of a list's packs. It stops at an

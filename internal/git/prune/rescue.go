@@ -37,6 +37,9 @@ func Rescue(ctx context.Context, l List, condemned []bool, roots iter.Seq2[git.I
 	if err := m.finish(ctx); err != nil {
 		return Selection{}, err
 	}
+	if err := m.markPointers(ctx); err != nil {
+		return Selection{}, err
+	}
 	return m.selection(ctx)
 }
 

@@ -45,6 +45,9 @@ func NewSurvey(ctx context.Context, l List, first int, tip git.ID, roots iter.Se
 	if !tip.IsZero() && !m.met.Load() {
 		return nil, ErrUnreached
 	}
+	if err := m.markPointers(ctx); err != nil {
+		return nil, err
+	}
 	v := &Survey{Dead: make([]int, len(m.files)), marker: m}
 	if v.Live, err = m.selection(ctx); err != nil {
 		return nil, err

@@ -113,7 +113,7 @@ func TestUnlistedCommitKeepsWhatALaterOneInheritsFromIt(t *testing.T) {
 		commits++
 		return commits > 1
 	})
-	l, roots, file := List{pack.NewSet(nil, files...), sideBySide}, maps.All(map[git.ID]error{tip: nil}), r.ID("line:kept")
+	l, roots, file := List{Source: pack.NewSet(nil, files...), InParallel: sideBySide}, maps.All(map[git.ID]error{tip: nil}), r.ID("line:kept")
 	if !must(must(NewSurvey(t.Context(), l, 0, git.ID{}, roots)).Live.Has(file)) {
 		t.Error("the file is not marked")
 	}
@@ -140,7 +140,7 @@ func TestFirstPacksAreLiveOnlyIfTheirTipIsReached(t *testing.T) {
 	set, commits := lineOfPacks(t)
 	for root, want := range []error{ErrUnreached, nil, nil} {
 		roots := maps.All(map[git.ID]error{commits[root]: nil})
-		if _, err := NewSurvey(t.Context(), List{set, sideBySide}, 2, commits[1], roots); !errors.Is(err, want) {
+		if _, err := NewSurvey(t.Context(), List{Source: set, InParallel: sideBySide}, 2, commits[1], roots); !errors.Is(err, want) {
 			t.Errorf("from commit %d, a survey that skips the packs of commit 1 gave %v; want %v", root, err, want)
 		}
 	}
@@ -154,7 +154,7 @@ func eachFlip(set *pack.Set, start, end int64, fn func(List)) {
 		data := slices.Clone(sound)
 		data[at] ^= 1 << (at % 8)
 		if f, err := pack.Open(data); err == nil {
-			fn(List{pack.NewSet(nil, append(files[:len(files)-1], f)...), sideBySide})
+			fn(List{Source: pack.NewSet(nil, append(files[:len(files)-1], f)...), InParallel: sideBySide})
 		}
 	}
 }
@@ -187,7 +187,7 @@ func TestMarkingReadsNoObjectOfAPackWithAGraph(t *testing.T) {
 		clear(data[:len(f.GitPack())])
 		files[n] = must(pack.Open(data))
 	}
-	l, roots := List{pack.NewSet(nil, files...), sideBySide}, maps.All(map[git.ID]error{commits[1]: nil})
+	l, roots := List{Source: pack.NewSet(nil, files...), InParallel: sideBySide}, maps.All(map[git.ID]error{commits[1]: nil})
 	v := must(NewSurvey(t.Context(), l, 0, git.ID{}, roots))
 	if want := []int{0, 0, files[2].Len()}; !slices.Equal(v.Dead, want) {
 		t.Errorf("the packs have %v dead objects, want %v", v.Dead, want)

@@ -50,8 +50,19 @@ func (s *State) RefusesLFS(oid string, size int64) bool {
 	if s.openCatalog().HasPurged(oid) || len(s.Log.Banned.Objects) == 0 {
 		return s.openCatalog().HasPurged(oid)
 	}
-	return slices.ContainsFunc(git.Hashes, func(h git.Hash) bool { // An earlier repository of the name may have had the other.
-		_, found := slices.BinarySearchFunc(s.Log.Banned.Objects, git.LFSPointerID(h, oid, size), git.ID.Compare)
+	// The repository that was purged has its own list, and may have kept the object for another pointer.
+	isLater := s.Life != Alive || s.Born > s.Log.Banned.Position
+	return (isLater && s.Log.Banned.HaveLFS(oid, size)) || s.Log.Banned.haveAny(git.LFSPointerIDs(oid, size))
+}
+
+// HaveLFS reports whether one of the objects is known to be a pointer to an LFS object.
+func (b Bans) HaveLFS(oid string, size int64) bool {
+	return slices.ContainsFunc(b.Pointers, func(p LFSPointer) bool { return p.OID == oid }) || b.haveAny(git.LFSPointerIDs(oid, size))
+}
+
+func (b Bans) haveAny(ids []git.ID) bool {
+	return slices.ContainsFunc(ids, func(id git.ID) bool {
+		_, found := slices.BinarySearchFunc(b.Objects, id, git.ID.Compare)
 		return found
 	})
 }

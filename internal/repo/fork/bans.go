@@ -27,7 +27,7 @@ func (f *forker) bansIn(source *wal.State) []git.ID {
 
 // takeBans returns those that the new repository begins with. It refuses one with an object that its name bans; a later ban closes the generation
 // in which the fork must land. One that was deleted amid its own purge can come back to its name, where that purge can end.
-func (f *forker) takeBans(ctx context.Context, source *replica.Snapshot, child *wal.State) (bans []git.ID, err error) {
+func (f *forker) takeBans(ctx context.Context, source *replica.Snapshot, lineage []wal.Ancestor, child *wal.State) (bans []git.ID, err error) {
 	bans = f.bansIn(source.State)
 	isRename := f.deleted != 0 && child.Repo != source.Repo && len(bans) > 0
 	livedUnderBans := child.Repo == source.Repo && f.deleted > child.Log.Banned.Position
@@ -48,7 +48,22 @@ func (f *forker) takeBans(ctx context.Context, source *replica.Snapshot, child *
 			return nil
 		})
 	}
+	if err == nil && !livedUnderBans && len(child.Log.Banned.Objects) > 0 {
+		err = f.checkNoBannedLFS(ctx, lineage, child)
+	}
 	return bans, err
+}
+
+// checkNoBannedLFS is needed since an LFS object outlasts its pointer.
+func (f *forker) checkNoBannedLFS(ctx context.Context, lineage []wal.Ancestor, child *wal.State) error {
+	objects, err := f.parent.LFSObjects(ctx, lineage)
+	for _, o := range objects {
+		if child.Log.Banned.HaveLFS(o.OID, o.Size) {
+			return fmt.Errorf("the LFS object %s %w from %s, and %s still stores it; purge it there too, or choose another name",
+				o.OID, ErrBanned, child.Repo, f.parent.Repo)
+		}
+	}
+	return err
 }
 
 // checkBans returns errOvertaken if the source has been given a ban since the draft, or is gone. A purge that comes later will find the fork.

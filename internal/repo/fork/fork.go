@@ -228,7 +228,7 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 		return d, err
 	}
 	d.source = snap.State
-	d.Banned, err = f.takeBans(ctx, snap, child)
+	d.Banned, err = f.takeBans(ctx, snap, d.Ancestors, child)
 	if err = cmp.Or(err, f.checkRoomForPast(d.Past, child)); err != nil {
 		return d, err
 	}

@@ -17,8 +17,8 @@ import (
 // An LFSObject is one that a catalog names.
 type LFSObject struct {
 	wal.LFSKey
-	// size is the stored one, unless the bucket has lost the key.
-	size int64
+	// Size is the stored one, unless the bucket has lost the key.
+	Size int64
 	Lost bool
 }
 
@@ -63,7 +63,7 @@ func StatLFS(ctx context.Context, b bucket.Bucket, keys []wal.LFSKey) ([]LFSObje
 				return nil, err
 			}
 			if key, ok := folder.Repo.ParseLFSKey(stored.Key); ok && byKey[key] != nil {
-				byKey[key].size, byKey[key].Lost = stored.Size, false
+				byKey[key].Size, byKey[key].Lost = stored.Size, false
 			}
 		}
 	}
@@ -72,7 +72,7 @@ func StatLFS(ctx context.Context, b bucket.Bucket, keys []wal.LFSKey) ([]LFSObje
 
 // ReadLFS copies an object to w.
 func ReadLFS(ctx context.Context, b bucket.Bucket, object LFSObject, w io.Writer) error {
-	if _, err := io.Copy(w, bucket.Stream(ctx, b, bucket.Info{Key: object.String(), Size: object.size})); err != nil {
+	if _, err := io.Copy(w, bucket.Stream(ctx, b, bucket.Info{Key: object.String(), Size: object.Size})); err != nil {
 		return fmt.Errorf("read %s: %w", object, err)
 	}
 	return nil
@@ -162,7 +162,7 @@ func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wa
 			keys[i].Private = object.Private
 			// A hidden key is told by its folder and its stamp, which a copy cannot keep.
 			if by, format := lineage[0].LFS.OnlyReaderOf(object.LFSKey), j.Replica.Format(); by != (wal.Uploader{}) && format >= wal.Format9 {
-				keys[i].Private = wal.PrivateLFS{Uploader: by, Size: object.size, Unconfirmed: format >= wal.Format10}
+				keys[i].Private = wal.PrivateLFS{Uploader: by, Size: object.Size, Unconfirmed: format >= wal.Format10}
 			}
 			err = j.copyLFSObject(ctx, object, keys[i])
 		}

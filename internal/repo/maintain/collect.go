@@ -183,7 +183,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	list, condemned := c.listOf(files), make([]bool, len(files))
+	list, condemned := c.listToMark(files, snap.LFS, snap.Log.Banned), make([]bool, len(files))
 	for n, p := range snap.Packs {
 		condemned[n] = p.Condemned
 	}

@@ -308,7 +308,8 @@ func (c collector) noteEarlierGarbage(ctx context.Context, snap *replica.Snapsho
 		c.Progressf("Marking in the repository that was deleted at position %d", d.Position)
 		isClean := false
 		err := snap.WithDeleted(ctx, i, func(files []*pack.File, last *refs.Map) error {
-			v, err := prune.NewSurvey(ctx, c.listOf(files), 0, git.ID{}, func(yield func(git.ID, error) bool) {
+			list := c.listToMark(files, d.Fork.Ancestors[0].LFS, snap.Log.Banned)
+			v, err := prune.NewSurvey(ctx, list, 0, git.ID{}, func(yield func(git.ID, error) bool) {
 				for ref, err := range last.Scan("", "") {
 					if !yield(ref.ID, err) {
 						return

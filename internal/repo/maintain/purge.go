@@ -34,7 +34,7 @@ var (
 	ErrInUse = errors.New("the objects are still in use")
 	// ErrTooManyBans means that a purge would pass [wal.MaxBanned].
 	ErrTooManyBans = fmt.Errorf("a repository can have at most %d purged objects", wal.MaxBanned)
-	// ErrOtherHash means that no repository which a purge would search has the hash of any of its objects.
+	// ErrOtherHash means that no repository which a purge would search has the hash of any of its objects, or that one is an LFS object.
 	ErrOtherHash = errors.New("nothing was purged")
 	// ErrFormatLevel means that a server which cannot read what the purge has to log may still use the bucket.
 	ErrFormatLevel = errors.New("the format level is too low")
@@ -69,6 +69,8 @@ type PurgeRequest struct {
 	Objects []git.ID
 	// ForgetDeleted gives up each deleted repository that has one of them.
 	ForgetDeleted bool
+	// AnyHash bans ids that can be of no stored Git object, which are otherwise taken for a mistake.
+	AnyHash bool `json:",omitempty"`
 	// Repos is the patterns of a token. Other repositories are neither changed nor named.
 	Repos []string
 	// MayTouch, unless nil, is asked about each name that those match. One that it refuses is treated as the others are.

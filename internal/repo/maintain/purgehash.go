@@ -14,7 +14,7 @@ func (f *family) checkHash() error {
 	mayMatch := func(m *relative) bool {
 		return m.err != nil || slices.ContainsFunc(f.request.Objects, func(id git.ID) bool { return slices.Contains(m.hashes, id.Hash()) })
 	}
-	if len(own) == 0 || len(f.request.Objects) == 0 || slices.ContainsFunc(f.members, mayMatch) {
+	if f.request.AnyHash || len(own) == 0 || len(f.request.Objects) == 0 || slices.ContainsFunc(f.members, mayMatch) {
 		return nil
 	}
 	return fmt.Errorf("%w, since %w; for a file in Git LFS, name its pointer", ErrOtherHash, own[0].Admit(f.request.Objects...))

@@ -81,6 +81,17 @@ func (r remover) findLFS(ctx context.Context, snap *replica.Snapshot, k kinfolk)
 			return nil, err
 		}
 	}
+	if k.isWhole { // A pin can keep the key of a repository that has been erased.
+		stored, err := r.listLFS(ctx, r.Repo.LFSPrefix())
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range stored {
+			if err := r.noteStored(p, snap); err != nil {
+				return nil, err
+			}
+		}
+	}
 	for _, lineage := range lineagesOf(snap.State, k) {
 		for _, a := range lineage {
 			for _, prefix := range a.LFSPrefixes() {
@@ -89,10 +100,13 @@ func (r remover) findLFS(ctx context.Context, snap *replica.Snapshot, k kinfolk)
 					return nil, err
 				}
 				for key, p := range stored {
-					if wal.MayHaveLFS(lineage, key) {
-						r.lfs.add(p, true)
-						lenders = including(lenders, key.Repo)
+					if !wal.MayHaveLFS(lineage, key) {
+						continue
 					}
+					if err := r.noteStored(p, snap); err != nil {
+						return nil, err
+					}
+					lenders = including(lenders, key.Repo)
 				}
 			}
 		}
@@ -120,28 +134,50 @@ func (r remover) readPointers(files []*pack.File) error {
 	return nil
 }
 
-// listLFS returns the keys in a folder whose usual pointers are among the objects. Those may have been collected long ago.
-func (r remover) listLFS(ctx context.Context, prefix string) (map[wal.LFSKey]wal.LFSPointer, error) {
+// A listedLFS is a stored object that the purge names. Blob is zero if it does so by the object's own id.
+type listedLFS struct {
+	wal.LFSPointer
+	size int64
+}
+
+// noteStored refuses an object's own id, which would ban a Git object that does not exist.
+func (r remover) noteStored(o listedLFS, snap *replica.Snapshot) error {
+	if o.Blob.IsZero() {
+		return fmt.Errorf("%w, since %s is an LFS object; name its pointer, which is %v", ErrOtherHash, o.OID, git.LFSPointerID(snap.ObjectHash, o.OID, o.size))
+	}
+	r.lfs.add(o.LFSPointer, true)
+	return nil
+}
+
+// listLFS returns the keys under a prefix whose [git.LFSPointerIDs] are among the objects. Those may have been collected long ago.
+func (r remover) listLFS(ctx context.Context, prefix string) (map[wal.LFSKey]listedLFS, error) {
 	list, err, _ := r.lfs.listing.Do(prefix, func() (any, error) {
 		if found, known := r.lfs.folders.Load(prefix); known {
 			return found, nil
 		}
-		found := map[wal.LFSKey]wal.LFSPointer{}
+		found := map[wal.LFSKey]listedLFS{}
 		for o, err := range bucket.Objects(ctx, r.Bucket, prefix, "") {
 			if err != nil {
 				return nil, err
 			}
 			key, ok := wal.OwnerOf(o.Key).ParseLFSKey(o.Key)
-			for _, h := range git.Hashes {
-				if p := (wal.LFSPointer{OID: key.OID, Blob: git.LFSPointerID(h, key.OID, o.Size)}); ok && o.Size > 0 && slices.Contains(r.Objects, p.Blob) {
-					found[key] = p
+			if !ok || o.Size == 0 {
+				continue
+			}
+			if own, _ := git.ParseID(key.OID); slices.Contains(r.Objects, own) && !r.AnyHash {
+				found[key] = listedLFS{wal.LFSPointer{OID: key.OID}, o.Size}
+				continue
+			}
+			for _, blob := range git.LFSPointerIDs(key.OID, o.Size) {
+				if slices.Contains(r.Objects, blob) {
+					found[key] = listedLFS{wal.LFSPointer{OID: key.OID, Blob: blob}, o.Size}
 				}
 			}
 		}
 		r.lfs.folders.Store(prefix, found)
 		return found, nil
 	})
-	found, _ := list.(map[wal.LFSKey]wal.LFSPointer)
+	found, _ := list.(map[wal.LFSKey]listedLFS)
 	return found, err
 }
 

@@ -12,7 +12,6 @@ import (
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // heldByPurge is one of [Report.HeldBack].
@@ -23,7 +22,7 @@ type ids = iter.Seq2[git.ID, error]
 // roots is what a collection keeps. Source has all the state's packs, and run is those that are being marked.
 func (c collector) roots(ctx context.Context, snap *replica.Snapshot, source *pack.Set, run []*pack.File, from wal.Position) iter.Seq2[git.ID, error] {
 	if snap.Withheld == nil {
-		return c.rootsWith(ctx, snap.State, source, run, from, droppedIDs(snap.State))
+		return c.retainedValues(ctx, snap.State, source, run, from, droppedIDs(snap.State))
 	}
 	withheld := c.NewSource([]*pack.File{snap.WithheldFile()}).For(ctx, nil)
 	return func(yield func(git.ID, error) bool) {
@@ -32,31 +31,21 @@ func (c collector) roots(ctx context.Context, snap *replica.Snapshot, source *pa
 				return
 			}
 		}
-		c.rootsWith(ctx, snap.State, source, run, from, droppedRoots(snap.State, withheld))(yield)
+		c.retainedValues(ctx, snap.State, source, run, from, droppedRoots(snap.State, withheld))(yield)
 	}
 }
 
-// rootsWith is given the dropped values that count.
-// If an LFS object may be private, the roots include each pointer that is not banned, since only a pointer shows its object to others.
-func (c collector) rootsWith(ctx context.Context, s *wal.State, source *pack.Set, run []*pack.File, from wal.Position, dropped ids) ids {
-	values := c.retainedValues(ctx, s, source, run, from, dropped)
-	if !s.LFS.HasPrivate {
-		return values
-	}
-	return func(yield func(git.ID, error) bool) {
-		goesOn := true
-		values(func(id git.ID, err error) bool {
-			goesOn = yield(id, err)
-			return goesOn
-		})
-		for i := 0; i < len(run) && goesOn; i++ {
-			err := jobs.EachLFSPointerBlob(ctx, source, run[i], func(p wal.LFSPointer) {
-				_, isBanned := slices.BinarySearchFunc(s.Log.Banned.Objects, p.Blob, git.ID.Compare)
-				goesOn = goesOn && (isBanned || yield(p.Blob, nil))
-			})
-			goesOn = goesOn && (err == nil || yield(git.ID{}, err))
+// listToMark is listOf for a repository's marking. That keeps two kinds of LFS pointer for good, unless they are banned. If an object may
+// be private, it keeps all, since only a pointer shows its object to others. Otherwise it keeps those from whose id a purge could not tell the object.
+func (c collector) listToMark(files []*pack.File, lfs wal.Catalog, bans wal.Bans) prune.List {
+	list := c.listOf(files)
+	if len(lfs.Tables)+len(lfs.Recent) > 0 || lfs.Partial {
+		list.KeepsPointer = func(blob git.ID, oid string, size int64) bool {
+			_, isBanned := slices.BinarySearchFunc(bans.Objects, blob, git.ID.Compare)
+			return !isBanned && (lfs.HasPrivate || !slices.Contains(git.LFSPointerIDs(oid, size), blob))
 		}
 	}
+	return list
 }
 
 // retainedValues is [history.Roots] and what a mirror has dropped, without the old values that a ban has given up.

@@ -59,7 +59,11 @@ func (p *sweepPlan) mayDelete(key string) bool {
 		return false
 	}
 	if k, isLFS := p.Repo.ParseLFSKey(key); isLFS {
-		return k.Born < p.born && k.Stamp >= p.lfsBefore[k.LFSPrefix()]
+		stamp := k.Stamp
+		if !k.Format4 {
+			stamp++ // The bound allows for format 4, whose keys a fork has for one stamp more: see [wal.Ancestor.MayHave].
+		}
+		return k.Born < p.born && stamp >= p.lfsBefore[k.LFSPrefix()]
 	}
 	if note, isNote := p.Repo.ParseDateKey(key); isNote {
 		date, ofLog := note.In(p.state)

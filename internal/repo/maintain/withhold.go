@@ -81,8 +81,8 @@ func (c collector) onlyDropped(ctx context.Context, snap *replica.Snapshot, hori
 	}
 	sealed := wal.LastSealed(snap.State.Segments())
 	mark := func(files []*pack.File, dropped iter.Seq2[git.ID, error]) (*prune.Survey, *pack.Set, error) {
-		list := c.listOf(files)
-		roots := c.rootsWith(ctx, snap.State, list.Source, files[sealed.End:], horizon, dropped)
+		list := c.listToMark(files, snap.LFS, snap.Log.Banned)
+		roots := c.retainedValues(ctx, snap.State, list.Source, files[sealed.End:], horizon, dropped)
 		v, err := prune.NewSurvey(ctx, list, sealed.End, sealed.Tip, roots)
 		return v, list.Source, err
 	}

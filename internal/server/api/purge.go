@@ -18,6 +18,7 @@ type purgeRequest struct {
 	Objects []string `json:"objects"`
 	// ForgetDeleted is the switch of kedge repo purge. cmd/kedge/purge.go says why it is off.
 	ForgetDeleted bool `json:"forget_deleted"`
+	AnyHash       bool `json:"any_hash"`
 }
 
 func purgeObjects(x *exchange) error {
@@ -28,7 +29,7 @@ func purgeObjects(x *exchange) error {
 	if n := len(request.Objects); n == 0 || n > wal.MaxBanned {
 		return invalid("objects must have from 1 to %d ids", wal.MaxBanned)
 	}
-	purge := &maintain.PurgeRequest{ForgetDeleted: request.ForgetDeleted, Repos: x.grant.Repos}
+	purge := &maintain.PurgeRequest{ForgetDeleted: request.ForgetDeleted, AnyHash: request.AnyHash, Repos: x.grant.Repos}
 	for _, text := range request.Objects {
 		id, err := git.ParseID(text)
 		switch {

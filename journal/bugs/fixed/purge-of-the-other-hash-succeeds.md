@@ -7,4 +7,4 @@
 - **Cause:** The API took ids of either length, since a name's deleted repositories may have the other hash.
 - **Fix:** A purge is refused, before it logs anything, if no repository that it would search has the hash of any of its ids. An import or a mirror takes that refusal to mean that there is nothing to purge.
 - **Test:** `TestPurgeRefusesIDsOfTheOtherHash`.
-- **Cost:** If all of a name's bans are from when it had the other hash, they stay behind in an import or a move. In a SHA-256 repository an LFS object's id still looks like any mistyped one.
+- **Left:** [Two cases, since fixed.](purge-leaves-the-object-of-an-odd-pointer.md)
