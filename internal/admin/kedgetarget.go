@@ -337,7 +337,7 @@ func (k *kedgeTarget) sendLFS(ctx context.Context, objects pointers) error {
 	}
 	err := transferEach(ctx, objects, func(ctx context.Context, oid string) error {
 		path := k.Mirror.cache.path(lfsPath(oid))
-		_, err := k.sender.sendLFSObject(ctx, path, objects[oid])
+		_, err := k.sender.sendLFSObject(ctx, path, objects[oid], nil)
 		return err
 	})
 	if err != nil {

@@ -155,9 +155,10 @@ func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid 
 		}
 		sizes[filepath.Join(store, path)] = info.Size()
 	}
+	reachable := sync.OnceValues(func() (pointers, error) { return m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil)) })
 	var reporting sync.Mutex
 	return transferEach(ctx, sizes, func(ctx context.Context, path string) error {
-		sent, err := m.sendLFSObject(ctx, path, sizes[path])
+		sent, err := m.sendLFSObject(ctx, path, sizes[path], reachable)
 		reporting.Lock()
 		defer reporting.Unlock()
 		if sent {
@@ -168,10 +169,18 @@ func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid 
 	})
 }
 
-func (m *importer) sendLFSObject(ctx context.Context, path string, size int64) (sent bool, err error) {
+// sendLFSObject leaves out one that the server has whole. Unless reachable is nil, it also leaves out one that has been purged
+// there, and that is not among those. Any other that the server would refuse is sent, so that the upload reports why.
+func (m *importer) sendLFSObject(ctx context.Context, path string, size int64, reachable func() (pointers, error)) (sent bool, err error) {
 	oid := filepath.Base(path)
-	if wanted, err := m.remote.needsLFSObject(ctx, m.Repo, oid, size); !wanted || err != nil {
+	told, err := m.remote.askLFS(ctx, m.Repo, "upload", []lfsObject{{OID: oid, Size: size}})
+	if err != nil || (len(told[0].Actions) == 0 && told[0].Error.Code == 0) {
 		return false, err
+	}
+	if told[0].Error.Code == http.StatusGone && reachable != nil {
+		if needed, err := reachable(); err != nil || needed[oid] == 0 {
+			return false, err
+		}
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -182,16 +191,6 @@ func (m *importer) sendLFSObject(ctx context.Context, path string, size int64) (
 		return false, fmt.Errorf("upload LFS object %s: %w", oid, err)
 	}
 	return true, nil
-}
-
-// needsLFSObject reports whether the server lacks an object, or has a damaged one.
-// It is also true if the server would refuse it, so that the upload reports why.
-func (r *Remote) needsLFSObject(ctx context.Context, repo wal.Repo, oid string, size int64) (bool, error) {
-	told, err := r.askLFS(ctx, repo, "upload", []lfsObject{{OID: oid, Size: size}})
-	if err != nil {
-		return false, err
-	}
-	return len(told[0].Actions) > 0 || told[0].Error.Code != 0, nil
 }
 
 // absentLFSObjects returns, in order, those that the server would not give to a client.

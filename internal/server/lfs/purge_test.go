@@ -71,3 +71,24 @@ func TestUploadThatAPurgeOvertakesIsErased(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupWithAPurgedObjectIsRestoredOnceNoCommitPointsToIt(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	work, contents := withFiles(t, c, 1)
+	admin(t, c, "repo", "create", "acme/app")
+	admin(t, c, "repo", "purge", "acme/app", work.Git("rev-parse", "HEAD:0.bin"))
+	restore := func() error {
+		_, err := c.Kedge("import", "acme/app", work.Dir, "--replace", "--server", c.Servers[0].URL, "--token", c.Token)
+		return err
+	}
+	if err := restore(); err == nil || !strings.Contains(err.Error(), "rewrite the commits") {
+		t.Errorf("the restore of a commit that points to it gives %v", err)
+	}
+	work.Git("rm", "0.bin")
+	work.Git("commit", "--amend", "--allow-empty", "-m", "rewritten")
+	if err := restore(); err != nil {
+		t.Error(err)
+	}
+	get(t, c.Servers[0], c.Token, "acme/app", contents[0], http.StatusNotFound)
+}
