@@ -197,7 +197,6 @@
 #### Wrong answer
 
 1. [Each copy of an unlabelled push that moves no ref makes an event](bugs/open/idle-push-makes-two-events.md)
-1. [`kedge clone --sparse` ignores `core.ignorecase`](bugs/open/sparse-clone-ignores-ignorecase.md)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
 1. [Where no row tells of a landing, some repeats are still not known](bugs/open/unrecorded-landing-with-its-own-people.md)
 
@@ -590,6 +589,7 @@
 1. [A first push is no creation after an undelete under a used name](bugs/fixed/shifted-past-loses-its-creation.md)
 1. [The start of a record of the commit graph passed for all of it](bugs/fixed/shorter-record-of-another-layer.md)
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
+1. [`kedge clone --sparse` left out a folder that Git checks out in another case](bugs/fixed/sparse-clone-ignores-ignorecase.md)
 1. [A waiting revert took out a change that had been brought back](bugs/fixed/stale-revert-undoes-a-reapplied-change.md)
 1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
@@ -824,6 +824,7 @@
 1. [An upgraded server with no clients shut the earlier ones out of repositories](bugs/fixed/checkpoint-shuts-out-earlier-build.md)
 1. [After a `take-back`, each purge of a fork stalled and exited 3](bugs/fixed/checkpoint-stalls-after-take-back.md)
 1. [The checksums of mapped files were in no budget](bugs/fixed/checksums-in-no-budget.md)
+1. [A backup from before a purge could not be restored, even with its history rewritten](bugs/fixed/cleaned-backup-cannot-be-restored.md)
 1. [`kedge clone` failed in another user's folder](bugs/fixed/clone-into-anothers-folder.md)
 1. [A repository with a million distinct tips could not be cloned](bugs/fixed/clone-of-many-tips.md)
 1. [SIGHUP left half a clone](bugs/fixed/clone-outlives-a-hangup.md)

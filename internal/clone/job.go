@@ -62,7 +62,9 @@ func (j *job) clone(ctx context.Context) error {
 		j.warn("the repository seems to be empty")
 		return g.Wait()
 	}
-	tree, err := worktree.New(j.git.dir, worktree.Options{Commit: p.head, Sparse: j.Sparse, LeaveToGit: j.config.convertsEveryFile()})
+	tree, err := worktree.New(j.git.dir, worktree.Options{
+		Commit: p.head, Sparse: j.Sparse, IgnoresCase: j.config.isOn("core.ignorecase"), LeaveToGit: j.config.convertsEveryFile(),
+	})
 	if err != nil {
 		return cmp.Or(g.Wait(), err)
 	}

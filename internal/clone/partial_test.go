@@ -167,3 +167,20 @@ func TestASparseCloneThatHasLostItsRemoteDropsNoFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestSparseFoldersAreNamedAsInGit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.origin.Commit(map[string]string{"docs/Deep/a": "1", "docs/other/b": "2", "donn\xe9es/c": "3", "\u00c9t\u00e9/d": "4", "src/e": "5"})
+	r.serveFilters(true, asItIs)
+	for _, ignoresCase := range []bool{false, true} {
+		r.write(".gitconfig", fmt.Sprintln("[core]\nignorecase =", ignoresCase))
+		for _, folders := range [][]string{{"Docs/deep", "\u00e9t\u00e9"}, {"donn\xe9es"}} {
+			r.filter = cone.Filter(folders)
+			r.compare(clone.Options{Depth: 1, Sparse: folders, NoTags: true})
+		}
+	}
+	for _, folder := range []string{"..", "../src", "/src"} {
+		r.fails(clone.Options{Sparse: []string{folder}}, "must be a path within")
+	}
+}

@@ -33,6 +33,8 @@ type Options struct {
 	Commit git.ID
 	// Sparse, unless empty, is the folders of a sparse checkout in cone mode, as clean paths. The index is then sparse too.
 	Sparse []string
+	// IgnoresCase is Git's core.ignorecase, by which those folders match.
+	IgnoresCase bool
 	// LeaveToGit makes the tree check its paths, and write nothing.
 	LeaveToGit bool
 }
@@ -136,7 +138,7 @@ func (t *Tree) findRoot(objects *indexpack.Pack) error {
 			t.commit = id
 			t.root = &item{id: commit.Tree, mode: git.ModeTree, part: cone.Whole()}
 			if len(t.options.Sparse) > 0 {
-				t.root.part = cone.New(t.options.Sparse)
+				t.root.part = cone.New(t.options.Sparse, t.options.IgnoresCase)
 			}
 			t.unread = []*item{t.root}
 			break

@@ -24,33 +24,48 @@ const (
 // A Cone is what a checkout has of one folder: all of it, or its files and some of its subfolders.
 // A folder that is outside the checkout has a nil Cone.
 type Cone struct {
-	isWhole  bool
-	children map[string]*Cone
+	isWhole, ignoresCase bool
+	children             map[string]*Cone
 }
 
 // Whole returns the Cone of a checkout that is not sparse.
 func Whole() *Cone { return &Cone{isWhole: true} }
 
 // New returns the top folder's Cone, given clean paths. As in Git, "." adds nothing to the files at the top.
-func New(folders []string) *Cone {
-	top := &Cone{}
+// IgnoresCase is Git's core.ignorecase.
+func New(folders []string, ignoresCase bool) *Cone {
+	top := &Cone{ignoresCase: ignoresCase}
 	for _, folder := range folders {
 		if folder == "." {
 			continue
 		}
 		at := top
-		for name := range strings.SplitSeq(folder, "/") {
+		for name := range strings.SplitSeq(top.key(folder), "/") {
 			if at.children == nil {
 				at.children = map[string]*Cone{}
 			}
 			if at.children[name] == nil {
-				at.children[name] = &Cone{}
+				at.children[name] = &Cone{ignoresCase: ignoresCase}
 			}
 			at = at.children[name]
 		}
 		at.isWhole = true
 	}
 	return top
+}
+
+// key folds only ASCII, as Git does.
+func (c *Cone) key(name string) string {
+	if !c.ignoresCase {
+		return name
+	}
+	folded := []byte(name)
+	for i, b := range folded {
+		if 'A' <= b && b <= 'Z' {
+			folded[i] += 'a' - 'A'
+		}
+	}
+	return string(folded)
 }
 
 // IsWhole reports whether all that is under the folder is checked out.
@@ -61,7 +76,7 @@ func (c *Cone) Child(name []byte) *Cone {
 	if c == nil || c.isWhole {
 		return c
 	}
-	return c.children[string(name)]
+	return c.children[c.key(string(name))]
 }
 
 // Filter returns the filter for some clean paths. A server refuses it if it is over MaxFilterBytes.

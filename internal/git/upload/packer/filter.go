@@ -55,7 +55,7 @@ func (f *Filter) add(spec string, nesting int) error {
 			return errors.New("give all the folders in one list")
 		}
 		folders, err := cone.ParseFolders(text)
-		f.folders = cone.New(folders)
+		f.folders = cone.New(folders, false)
 		return err
 	}
 	parts, ok := strings.CutPrefix(spec, "combine:")
