@@ -82,31 +82,18 @@ func (r remover) findLFS(ctx context.Context, snap *replica.Snapshot, k kinfolk)
 		}
 	}
 	if k.isWhole { // A pin can keep the key of a repository that has been erased.
-		stored, err := r.listLFS(ctx, r.Repo.LFSPrefix())
-		if err != nil {
+		if _, err := r.noteStored(ctx, snap, r.Repo.LFSPrefix(), func(wal.LFSKey) bool { return true }); err != nil {
 			return nil, err
-		}
-		for _, p := range stored {
-			if err := r.noteStored(p, snap); err != nil {
-				return nil, err
-			}
 		}
 	}
 	for _, lineage := range lineagesOf(snap.State, k) {
 		for _, a := range lineage {
 			for _, prefix := range a.LFSPrefixes() {
-				stored, err := r.listLFS(ctx, prefix)
+				found, err := r.noteStored(ctx, snap, prefix, func(key wal.LFSKey) bool { return wal.MayHaveLFS(lineage, key) })
 				if err != nil {
 					return nil, err
-				}
-				for key, p := range stored {
-					if !wal.MayHaveLFS(lineage, key) {
-						continue
-					}
-					if err := r.noteStored(p, snap); err != nil {
-						return nil, err
-					}
-					lenders = including(lenders, key.Repo)
+				} else if found {
+					lenders = including(lenders, a.Repo)
 				}
 			}
 		}
@@ -140,13 +127,22 @@ type listedLFS struct {
 	size int64
 }
 
-// noteStored refuses an object's own id, which would ban a Git object that does not exist.
-func (r remover) noteStored(o listedLFS, snap *replica.Snapshot) error {
-	if o.Blob.IsZero() {
-		return fmt.Errorf("%w, since %s is an LFS object; name its pointer, which is %v", ErrOtherHash, o.OID, git.LFSPointerID(snap.ObjectHash, o.OID, o.size))
+// noteStored notes the chosen keys under a prefix that the purge names, and reports whether there are any.
+// It refuses an object's own id, which would ban a Git object that does not exist.
+func (r remover) noteStored(ctx context.Context, snap *replica.Snapshot, prefix string, chosen func(wal.LFSKey) bool) (found bool, _ error) {
+	stored, err := r.listLFS(ctx, prefix)
+	for key, o := range stored {
+		switch {
+		case !chosen(key):
+		case o.Blob.IsZero():
+			pointer := git.LFSPointerID(snap.ObjectHash, o.OID, o.size)
+			return false, fmt.Errorf("%w, since %s is an LFS object; name its pointer, which is %v", ErrOtherHash, o.OID, pointer)
+		default:
+			r.lfs.add(o.LFSPointer, true)
+			found = true
+		}
 	}
-	r.lfs.add(o.LFSPointer, true)
-	return nil
+	return found, err
 }
 
 // listLFS returns the keys under a prefix whose [git.LFSPointerIDs] are among the objects. Those may have been collected long ago.
