@@ -221,8 +221,9 @@ func TestSparseCloneHeedsIgnoreCase(t *testing.T) {
 	if _, err := c.Kedge("clone", "--depth", "1", "--sparse", "Docs", remote, dir); err != nil {
 		t.Fatal(err)
 	}
-	_, err := os.Stat(filepath.Join(dir, "docs/a"))
-	knownbug.ShowsAs(t, "sparse-clone-ignores-ignorecase", err, "no such file")
+	if _, err := os.Stat(filepath.Join(dir, "docs/a")); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestServersOfTwoReleasesGiveAKeyOneAnswer(t *testing.T) {
