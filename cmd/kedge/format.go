@@ -15,7 +15,7 @@ type bucketFormatCommand struct {
 	URL   string      `arg:"" help:"The bucket, as the servers are given it."`
 	Level *wal.Format `arg:"" optional:"" help:"Raise the level to at least this. That cannot be undone."`
 	// Stopped is for a server whose machine is gone, so that no peer can tell that it has stopped.
-	Stopped []string `env:"-" placeholder:"SERVER" help:"Remove this server from the list, so that neither a higher level nor a revocation waits for it. It must have stopped for good."`
+	Stopped []string `env:"-" placeholder:"SERVER" help:"Count this server as stopped, so that a higher level does not wait for it, nor a revocation for over an hour. It must have stopped for good."`
 }
 
 func (*bucketFormatCommand) Help() string {
@@ -61,10 +61,10 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 		}
 	}
 	for _, name := range stopped {
-		if err := cluster.Forget(ctx, store, name); err != nil {
+		if err := cluster.CallStopped(ctx, store, name); err != nil {
 			return err
 		}
-		fmt.Printf("%s is no longer listed\n", name)
+		fmt.Printf("%s counts as stopped. What it has sent may apply for an hour, so revocations are confirmed only after that\n", name)
 	}
 	fmt.Printf("The format level is %d. This build knows formats up to %d.\n", present.Stored(), wal.NewestFormat)
 	return nil

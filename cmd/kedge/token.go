@@ -209,7 +209,7 @@ type unheard int
 
 func (n unheard) Error() string {
 	return fmt.Sprintf("not confirmed by %d of the servers, so a change that has already been sent may still apply. Run this again, with --server, "+
-		"until it is. A server that has crashed cannot confirm for an hour, nor one whose machine is gone until you give it to "+
+		"until it is. A server that has crashed cannot confirm for an hour, nor one whose machine is gone until an hour after you give it to "+
 		"kedge bucket format --stopped: meanwhile, kedge log shows what has applied", int(n))
 }
 

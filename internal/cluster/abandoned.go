@@ -58,7 +58,7 @@ func (d *directory) check(ctx context.Context, key string, s *silence) error {
 	}
 	s.checked = time.Now()
 	switch {
-	case err != nil: // It is no server's.
+	case err != nil, e.Stopped: // It is no running server's.
 		s.isOver = true
 	case !d.hasEnded(ctx, e.member()):
 		s.ended = time.Time{}
@@ -87,10 +87,19 @@ func (c *Cluster) hasEnded(ctx context.Context, m Member) bool {
 	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
-// Forget removes the entry of a server that an operator knows to have stopped. One that runs writes it again.
-func Forget(ctx context.Context, b bucket.Bucket, name string) error {
-	if err := b.Delete(ctx, entryKey(name)); err != nil {
-		return fmt.Errorf("delete %s: %w", entryKey(name), err)
+// CallStopped notes in a server's entry that an operator knows it to have stopped. What it has sent may still apply,
+// so the entry stays, and is removed as that of a server which crashed just now. One that runs writes it again.
+func CallStopped(ctx context.Context, b bucket.Bucket, name string) error {
+	d := directory{bucket: b}
+	e, version, err := d.readEntry(ctx, entryKey(name))
+	if err == nil && !e.Stopped {
+		e.Stopped = true
+		_, err = b.Swap(ctx, entryKey(name), version, encode(e))
+	}
+	if errors.Is(err, bucket.ErrConflict) {
+		return fmt.Errorf("%s has just written its entry, so it has not stopped", name)
+	} else if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return fmt.Errorf("write %s: %w", entryKey(name), err)
 	}
 	return nil
 }

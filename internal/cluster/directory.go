@@ -93,6 +93,8 @@ type entry struct {
 	Key publicKey `cbor:"32,keyasint"`
 	// Format is the newest that the server can read. One of format 4 names none.
 	Format wal.Format `cbor:"33,keyasint"`
+	// Stopped is an operator's word that the server has. See [CallStopped].
+	Stopped bool `cbor:"34,keyasint,omitempty"`
 }
 
 func newDirectory(b bucket.Bucket, r *roster, forgetAfter time.Duration) *directory {

@@ -36,14 +36,14 @@ type Reader struct {
 	Format wal.Format
 }
 
-// Readers returns them all.
+// Readers returns all but those that an operator has called stopped.
 func Readers(ctx context.Context, b bucket.Bucket) (readers []Reader, _ error) {
 	listed, err := bucket.ListAll(ctx, b, membersPrefix)
 	d := directory{bucket: b}
 	for _, info := range listed {
-		if e, _, err := d.readEntry(ctx, info.Key); err == nil {
+		if e, _, err := d.readEntry(ctx, info.Key); err == nil && !e.Stopped {
 			readers = append(readers, Reader{Member: e.member(), Format: max(e.Format, legacy.Oldest)})
-		} else if !errors.Is(err, bucket.ErrNotFound) {
+		} else if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return nil, err
 		}
 	}

@@ -119,3 +119,35 @@ func TestCrashCountsForAnHourHoweverLateTheRestart(t *testing.T) {
 		}
 	})
 }
+
+func TestServerThatIsCalledStoppedKeepsItsEntryForAnHour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, ctx := buckettest.NewMemory(), t.Context()
+		var d *directory
+		for _, name := range []string{"vanished", "a"} {
+			d = newDirectory(b, newRoster(Member{Name: name, URL: "http://" + name}, "", slog.New(slog.DiscardHandler)), defaultForgetAfter)
+			d.hasEnded = func(context.Context, Member) bool { return false }
+			if err := d.register(ctx); err != nil {
+				t.Fatal(err)
+			}
+		}
+		const called = 200
+		for minute := 1; minute <= called+90; minute++ {
+			time.Sleep(time.Minute)
+			entries, _ := d.list(ctx)
+			unread, err := d.reconcile(ctx, entries)
+			for _, e := range unread {
+				d.read[e.Key] = e.Version
+			}
+			if minute == called && err == nil {
+				err = CallStopped(ctx, b, "vanished")
+			}
+			names, _ := Registered(ctx, b)
+			readers, _ := Readers(ctx, b)
+			counted := slices.Contains(names, "vanished")
+			if err != nil || (minute <= called+60 && !counted) || (minute == called+90 && counted) || (len(readers) == 2) != (minute < called) {
+				t.Fatalf("in minute %d the entries are %v, and the readers %v: %v", minute, names, readers, err)
+			}
+		}
+	})
+}

@@ -131,7 +131,8 @@ func TestSubjectsRevocationCoversEveryTokenThatAServerAccepts(t *testing.T) {
 	}
 }
 
-func TestRevocationIsConfirmedOnceAVanishedServerIsCalledStopped(t *testing.T) {
+// What a dead server has sent may still apply, whoever says that it is dead.
+func TestRevocationIsUnconfirmedJustAfterAServerIsCalledStopped(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	c.Servers[1].Kill()
 	text := c.Mint(auth.Grant{})
@@ -143,7 +144,9 @@ func TestRevocationIsConfirmedOnceAVanishedServerIsCalledStopped(t *testing.T) {
 	if _, err := c.Kedge("bucket", "format", c.Bucket, "--stopped", "s1"); err != nil {
 		t.Fatal(err)
 	}
-	testcluster.Eventually(t, "the revocation to be confirmed", func() bool { return k.Revoke(t.Context(), text) == nil })
+	if err := k.Revoke(t.Context(), text); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("once the server is called stopped, the Go client says %v", err)
+	}
 }
 
 func TestRevocationIsConfirmedSoonAfterACrash(t *testing.T) {
