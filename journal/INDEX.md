@@ -744,6 +744,7 @@
 1. [A server whose clock was slow admitted a token that had expired](bugs/fixed/slow-clock-admits-an-expired-token.md)
 1. [Four small leaks: the cluster's report, `crit`, a ref's controls, and the trail's request ids](bugs/fixed/small-leaks-of-tokens-and-text.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
+1. [A revocation was confirmed as soon as a dead server was called stopped](bugs/fixed/stopped-server-confirms-a-revocation-too-soon.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)
 1. [A subject that was read with a byte-order mark was not revoked](bugs/fixed/subject-with-a-bom-is-not-revoked.md)
@@ -875,6 +876,7 @@
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
 1. [One flipped bit in the format level stopped the whole backup](bugs/fixed/flipped-level-stops-the-copy.md)
 1. [A following mirror exited if its source restarted in the first pass](bugs/fixed/follower-exits-when-its-source-restarts.md)
+1. [A mirror suspended an owner that had finished moving](bugs/fixed/follower-suspends-an-owner-that-has-moved.md)
 1. [An idle fork was merged for ever](bugs/fixed/fork-merges-for-ever.md)
 1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)

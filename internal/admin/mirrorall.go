@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ const (
 
 // Mirrors copies every repository of another Kedge whose name has a prefix. It copies no deletion of one, but makes that one private.
 type Mirrors struct {
+	// moved has the names of suspended owners whose mirrors have been found ended.
+	moved sync.Map
+
 	remote *Remote
 	// options has all but the name.
 	options MirrorOptions
@@ -156,11 +160,15 @@ func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 }
 
 func (a *Mirrors) each(ctx context.Context, r *Remote, visit func(browse.Listed) error) error {
+	return a.eachUnder(ctx, r, a.prefix, visit)
+}
+
+func (a *Mirrors) eachUnder(ctx context.Context, r *Remote, prefix string, visit func(browse.Listed) error) error {
 	r = a.watchdog.guard(r)
 	for page := (api.Repos{}); ; {
 		after := page.Next
 		err := retry(ctx, a.options.Progress, func() int { return 0 }, func(ctx context.Context) (err error) {
-			page, err = r.Repos(ctx, a.prefix, after)
+			page, err = r.Repos(ctx, prefix, after)
 			return err
 		})
 		if err != nil {
@@ -234,7 +242,8 @@ func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error
 // carrySuspension begins that for a repository's owner, and returns what waits for it.
 func (a *Mirrors) carrySuspension(ctx context.Context, repo wal.Repo) func() error {
 	carried := sync.OnceValue(func() error {
-		return a.watchdog.guard(a.remote).carrySuspension(ctx, a.watchdog.guard(a.options.Other), repo, a.options.Progress)
+		hasMoved := func(ctx context.Context) (bool, error) { return a.hasMoved(ctx, repo.Owner()) }
+		return a.watchdog.guard(a.remote).carrySuspension(ctx, a.watchdog.guard(a.options.Other), repo, hasMoved, a.options.Progress)
 	})
 	a.passes.Go(func() error {
 		if err := carried(); err != nil {
@@ -246,6 +255,26 @@ func (a *Mirrors) carrySuspension(ctx context.Context, repo wal.Repo) func() err
 		return nil
 	})
 	return carried
+}
+
+// hasMoved reports whether the mirror of each of an owner's repositories has ended. One that has been seen to is not asked about again.
+func (a *Mirrors) hasMoved(ctx context.Context, owner string) (bool, error) {
+	errMoving := errors.New("it is still being copied")
+	err := a.eachUnder(ctx, a.options.Other, max(a.prefix, owner+"/"), func(listed browse.Listed) error {
+		if _, known := a.moved.Load(listed.Name); known {
+			return nil
+		}
+		hasEnded, err := a.watchdog.guard(a.remote).hasEndedMirror(ctx, listed.Name)
+		if err != nil || !hasEnded {
+			return cmp.Or(err, errMoving)
+		}
+		a.moved.Store(listed.Name, nil)
+		return nil
+	})
+	if errors.Is(err, errMoving) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // begin returns nil if the repository needs no pass now.

@@ -14,8 +14,8 @@ import (
 )
 
 // carrySuspension suspends a repository's owner here if it is suspended in another Kedge. It comes before anything is copied.
-// It ends no suspension, since one may have been made here.
-func (r *Remote) carrySuspension(ctx context.Context, from *Remote, repo wal.Repo, progress func(string)) error {
+// It ends no suspension, since one may have been made here. An owner that has moved is left alone: an operator suspends it there to delete it.
+func (r *Remote) carrySuspension(ctx context.Context, from *Remote, repo wal.Repo, hasMoved func(context.Context) (bool, error), progress func(string)) error {
 	owner, here := repo.Owner(), (*client.Client)(&r.Client)
 	return persist(ctx, progress, func(ctx context.Context) error {
 		switch isSuspended, err := from.hasSuspended(ctx, repo); {
@@ -27,6 +27,9 @@ func (r *Remote) carrySuspension(ctx context.Context, from *Remote, repo wal.Rep
 		if now, err := here.Owner(ctx, owner); err == nil && now.Suspended {
 			return nil
 		}
+		if moved, err := hasMoved(ctx); moved || err != nil {
+			return err
+		}
 		done, err := here.SetSuspended(ctx, owner, true)
 		if err != nil {
 			return fmt.Errorf("%s is suspended at %s, so nothing of it is copied until it is suspended here too: %w", owner, from.Server, err)
@@ -37,6 +40,19 @@ func (r *Remote) carrySuspension(ctx context.Context, from *Remote, repo wal.Rep
 		}
 		return ctx.Err()
 	})
+}
+
+// hasEndedMirror reports whether a name here has had a mirror, and has no active one.
+func (r *Remote) hasEndedMirror(ctx context.Context, repo wal.Repo) (bool, error) {
+	described, err := r.Describe(ctx, string(repo))
+	if err != nil && !isNotFound(err) {
+		return false, err
+	}
+	if m := described.Settings.Mirror; m != nil {
+		return m.State == wal.MirrorFinished, nil
+	}
+	name, _, err := r.name(ctx, repo)
+	return len(name.EndedMirrors) > 0, err
 }
 
 // hasSuspended reports whether a repository's owner is suspended. A token that may not ask is told so when it reads the repository.

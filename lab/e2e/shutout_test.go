@@ -368,3 +368,26 @@ func TestFollowingMirrorCarriesALaterSuspension(t *testing.T) {
 	confirmed(t, old, "owner", "suspend", "acme")
 	testcluster.Eventually(t, "the copy to be shut", answers(http.StatusForbidden))
 }
+
+// To delete an owner from the cluster that it has left, an operator must suspend it there.
+func TestMirrorCarriesNoSuspensionOfAnOwnerThatHasMoved(t *testing.T) {
+	old, c := start(t, config{}), testcluster.Start(t, config{})
+	for _, name := range []string{"acme/api", "acme/web", "globex/api", "globex/web"} {
+		seed(t, old, old.Servers[0].Remote(name), files{"f": "1"})
+	}
+	mirror := func(pattern string, flags ...string) {
+		// A pass may report the mirrors that have ended. Only the suspensions matter here.
+		c.Kedge(asOperator(c, append([]string{"mirror", pattern, old.Servers[0].URL, "--other-token", old.Token, "--work-dir", t.TempDir()}, flags...)...)...)
+	}
+	mirror("acme/*", "--finish")
+	mirror("globex/api", "--finish")
+	checkSays(t, administer(t, c, "repo", "list"), "acme/web")
+	confirmed(t, old, "owner", "suspend", "acme")
+	confirmed(t, old, "owner", "suspend", "globex")
+	mirror("acme/web")
+	mirror("*")
+	if shown := administer(t, c, "owner", "show", "acme"); strings.Contains(shown, "acme is suspended") {
+		t.Errorf("an owner that has moved is shown as: %s", shown)
+	}
+	checkSays(t, administer(t, c, "owner", "show", "globex"), "globex is suspended")
+}
