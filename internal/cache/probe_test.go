@@ -2,6 +2,7 @@ package cache
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,9 +11,10 @@ import (
 func TestProbeReportsAStalledDiskWithoutWaitingForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var p probe
-		thawed, tries := make(chan struct{}), 0
+		var tries atomic.Int32
+		thawed := make(chan struct{})
 		try := func() error {
-			tries++
+			tries.Add(1)
 			<-thawed
 			return nil
 		}
@@ -20,8 +22,8 @@ func TestProbeReportsAStalledDiskWithoutWaitingForIt(t *testing.T) {
 			t.Errorf("a disk that is only slow so far gives %v", err)
 		}
 		time.Sleep(stallTime)
-		if err := p.test(try); !errors.Is(err, ErrStalled) || tries != 1 {
-			t.Errorf("after %d tries a stalled disk gives %v; want one try, and %v", tries, err, ErrStalled)
+		if err := p.test(try); !errors.Is(err, ErrStalled) || tries.Load() != 1 {
+			t.Errorf("after %d tries a stalled disk gives %v; want one try, and %v", tries.Load(), err, ErrStalled)
 		}
 		close(thawed)
 		if err := p.test(try); err != nil {

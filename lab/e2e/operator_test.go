@@ -16,7 +16,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"kedge.dev/kedge/internal/base/long"
+	"kedge.dev/kedge/internal/server/revocation"
 	"kedge.dev/kedge/lab/certificate"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -199,15 +202,24 @@ func TestFollowingCopyBeginsInAnOutage(t *testing.T) {
 }
 
 func TestHookCommandsSayThatAServerDidNotHear(t *testing.T) {
+	long.Test(t)
 	c := start(t, config{Servers: 2})
 	c.Servers[1].Kill()
-	hook := func(args ...string) string {
+	hook := func(isConfirmed bool, args ...string) string {
 		log := t.TempDir() + "/log"
 		c.Background(log, append(append([]string{"hook"}, args...), "--server", c.Servers[0].URL, "--token", c.Token)...)
 		var said []byte
 		testcluster.Eventually(t, "the command's answer", func() bool { said, _ = os.ReadFile(log); return strings.Contains(string(said), "ed hook ") })
-		checkSays(t, string(said), "Not confirmed by 1 of the servers")
+		if strings.Contains(string(said), "Not confirmed by 1 of the servers") == isConfirmed {
+			t.Errorf("hook %s says %q; want it confirmed: %t", args[0], said, isConfirmed)
+		}
 		return regexp.MustCompile(`ed hook (\w+)`).FindStringSubmatch(string(said))[1]
 	}
-	hook("delete", "none/*", hook("add", "none/*", "https://ci.invalid/"))
+	// An addition answers only once a server that has not heard must have read the list by itself.
+	begun := time.Now()
+	id := hook(true, "add", "none/*", "https://ci.invalid/")
+	if waited := time.Since(begun); waited < revocation.MaxAge {
+		t.Errorf("the hook was confirmed after %v, when a server may not yet know of it", waited)
+	}
+	hook(false, "delete", "none/*", id)
 }

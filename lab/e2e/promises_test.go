@@ -56,6 +56,7 @@ func TestClockThatIsSetForwardEndsNoRetentionInAFolder(t *testing.T) {
 	dir := t.TempDir()
 	c := start(t, config{Bucket: "file://" + dir, Flags: []string{"--dev", fmt.Sprint("--clock-skew=", -jump)}})
 	s := c.Servers[0]
+	c.Token = c.Mint(auth.Grant{Subject: "admin", Access: auth.Admin, Issued: time.Now().Add(-jump).Unix()}) // That machine has minted it.
 	restartBackdated := func() {
 		s.Stop()
 		err := filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {

@@ -220,7 +220,8 @@ func TestGeneratedGlobsSelectWhatGitsDo(t *testing.T) {
 		}
 		want, _ := r.Try(nil, args...)
 		found := get[Matches](a, "%s/grep?pattern=line&limit=1000&ref=%s&%s", web, name, query.Encode())
-		paths := slices.Compact(each(found.Matches, func(m Match) string { return name + ":" + m.Path + "\x00" }))
+		lines := slices.DeleteFunc(found.Matches, func(m Match) bool { return m.Omitted != "" }) // Git's -I leaves binary files out.
+		paths := slices.Compact(each(lines, func(m Match) string { return name + ":" + m.Path + "\x00" }))
 		equal(t, fmt.Sprint(args), strings.Join(paths, ""), string(want))
 		matched += len(paths)
 	}

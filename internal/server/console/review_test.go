@@ -42,7 +42,7 @@ func TestBrowserShowsWhetherAChangeMayLand(t *testing.T) {
 	b.push("main:refs/heads/topic")
 	b.call(http.MethodPatch, "/settings", `{"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}, {"name": "lint"}]}]}`)
 	report := func(name, state string) {
-		b.call(http.MethodPost, "/checks", fmt.Sprintf(`{"commit": "%s", "name": %q, "state": %q}`, source, name, state))
+		b.call(http.MethodPost, "/checks?since=any", fmt.Sprintf(`{"commit": "%s", "name": %q, "state": %q}`, source, name, state))
 	}
 	want := func(checks, verdict string) {
 		t.Helper()
