@@ -169,6 +169,8 @@ type importer struct {
 	left int
 	// begun says that the target had a branch before this run.
 	begun *bool
+	// seen, unless zero, is a position of the repository for which the LFS objects are meant.
+	seen wal.Position
 }
 
 // weighUnbornHead decides what a HEAD with no commit is worth. It may be a default branch that was reserved or deleted, whose place

@@ -332,10 +332,12 @@ func (k *kedgeTarget) wantsLFS(ctx context.Context, needed pointers) ([]string, 
 }
 
 func (k *kedgeTarget) sendLFS(ctx context.Context, objects pointers) error {
-	if _, err := k.confirm(ctx); err != nil {
+	seen, err := k.confirm(ctx)
+	if err != nil {
 		return err
 	}
-	err := transferEach(ctx, objects, func(ctx context.Context, oid string) error {
+	k.sender.seen = seen
+	err = transferEach(ctx, objects, func(ctx context.Context, oid string) error {
 		path := k.Mirror.cache.path(lfsPath(oid))
 		_, err := k.sender.sendLFSObject(ctx, path, objects[oid], nil)
 		return err

@@ -25,6 +25,7 @@ import (
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/server/api"
+	"kedge.dev/kedge/internal/server/lfs"
 )
 
 const (
@@ -155,6 +156,13 @@ func (m *importer) sendLFSFolder(ctx context.Context, dir string, skip func(oid 
 		}
 		sizes[filepath.Join(store, path)] = info.Size()
 	}
+	if len(paths) > 0 && m.seen == 0 {
+		described, err := m.remote.Describe(ctx, string(m.Repo))
+		if err != nil && !isNotFound(err) {
+			return err
+		}
+		m.seen = described.Position
+	}
 	reachable := sync.OnceValues(func() (pointers, error) { return m.source.reachablePointers(ctx, revisions(idsOf(m.wanted), nil)) })
 	var reporting sync.Mutex
 	return transferEach(ctx, sizes, func(ctx context.Context, path string) error {
@@ -187,7 +195,11 @@ func (m *importer) sendLFSObject(ctx context.Context, path string, size int64, r
 		return false, err
 	}
 	defer file.Close()
-	if err := m.remote.call(ctx, http.MethodPut, lfsObjectURL(m.Repo, oid), io.NewSectionReader(file, 0, size)); err != nil {
+	url := fmt.Sprintf("%s?%s=%d", lfsObjectURL(m.Repo, oid), lfs.SeenParameter, m.seen)
+	if m.seen == 0 {
+		url = lfsObjectURL(m.Repo, oid)
+	}
+	if err := m.remote.call(ctx, http.MethodPut, url, io.NewSectionReader(file, 0, size)); err != nil {
 		return false, fmt.Errorf("upload LFS object %s: %w", oid, err)
 	}
 	return true, nil

@@ -114,3 +114,27 @@ func TestUploadToAFreeNameIsOnlyItsUploaders(t *testing.T) {
 	get(t, s, stranger(c), "acme/web", "private", http.StatusNotFound)
 	get(t, s, ann, "acme/web", "private", http.StatusOK)
 }
+
+// These commands upload before they push, or push nothing. They say which repository they have seen.
+func TestImportAndMirrorSupplyAnObjectToAReusedName(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	s := c.Servers[0]
+	work, contents := withFiles(t, c, 1)
+	work.Git("push", s.Remote("old/web"), "main")
+	for repo, args := range map[string][]string{
+		"acme/imported": {"import", "acme/imported", work.Dir}, "acme/restored": {"import", "acme/restored", work.Dir, "--replace"},
+		"acme/mirrored": {"mirror", "acme/mirrored", s.Remote("old/web"), "--adopt"},
+	} {
+		for _, method := range []string{"PUT", "DELETE", "PUT"} {
+			change(t, c, method, repo)
+		}
+		work.Git("push", "--no-verify", "-o", "allow-missing-lfs", testcluster.WithToken(s.Remote(repo), stranger(c)), "main")
+		// Position 1 is of the deleted repository.
+		if status, _ := s.Do("PUT", pathOf(repo, contents[0])+"?seen=1", c.Token, strings.NewReader(contents[0])); status == http.StatusOK {
+			t.Errorf("%s takes an upload for the deleted repository", repo)
+		}
+		admin(t, c, args...)
+		get(t, s, stranger(c), repo, contents[0], http.StatusOK)
+	}
+}

@@ -99,6 +99,8 @@ type exchange struct {
 	caller *access.Caller
 	// uploading says that the request is an upload, or a batch of them.
 	uploading bool
+	// hasSeen says that it is bound by [SeenParameter].
+	hasSeen bool
 }
 
 // Serve answers a request.

@@ -17,34 +17,41 @@ import (
 // A link says at which position its batch was answered, so a transfer is refused exactly if its repository has been deleted since.
 // A batch repeats nothing of an earlier answer, and can reach the name's next repository. There its objects are private: see [wal.PrivateLFS].
 
-// sinceParameter has a link's position.
-const sinceParameter = "since"
+const (
+	// sinceParameter has a link's position.
+	sinceParameter = "since"
+	// SeenParameter has a position at which the client itself has seen the repository. Unlike a link's, it shows which one an upload is meant for.
+	SeenParameter = "seen"
+)
 
 // bindToLink binds the request to the position in its URL, if there is one.
 func (x *exchange) bindToLink() error {
-	query := x.r.URL.Query()
-	if !query.Has(sinceParameter) {
+	query, parameter := x.r.URL.Query(), sinceParameter
+	if query.Has(SeenParameter) {
+		parameter = SeenParameter
+	} else if !query.Has(parameter) {
 		return nil
 	}
-	since, err := strconv.ParseUint(query.Get(sinceParameter), 10, 64)
+	since, err := strconv.ParseUint(query.Get(parameter), 10, 64)
 	if err != nil {
-		return refuse(http.StatusBadRequest, "%s must be a position", sinceParameter)
+		return refuse(http.StatusBadRequest, "%s must be a position", parameter)
 	}
 	x.caller.Begin(access.NamedAt(wal.Position(since)))
+	x.hasSeen = parameter == SeenParameter && since > 0
 	return nil
 }
 
 // An awaited is the uploads to which the repository points already, so that no later change can confirm them. They are
-// confirmed at once if the uploader has pushed to this repository. Otherwise anyone could lay a pointer in wait for a stale one.
+// confirmed at once if the uploader has pushed to this repository, or names it. Otherwise anyone could lay a pointer in wait for a stale one.
 type awaited struct {
-	oids      map[string]bool
-	hasPushed bool
+	oids    map[string]bool
+	isKnown bool
 }
 
 const unknownUploaderMessage = "a repository of this name was deleted, and this upload may be meant for that one; " +
 	"push any branch to this one, as with git push --no-verify, and upload again"
 
-func (a awaited) refuses(oid string) bool { return a.oids[oid] && !a.hasPushed }
+func (a awaited) refuses(oid string) bool { return a.oids[oid] && !a.isKnown }
 
 func (x *exchange) awaited(ctx context.Context, s *replica.Snapshot, uploads ...pointer) (a awaited, err error) {
 	if format := x.caller.Format(); format < wal.Format10 || !s.UploadsArePrivate(format) || s.Life != wal.Alive {
@@ -56,8 +63,9 @@ func (x *exchange) awaited(ctx context.Context, s *replica.Snapshot, uploads ...
 			sizes[p.OID] = p.Size
 		}
 	}
-	if a.oids, err = s.AwaitedLFS(ctx, sizes); err == nil && len(a.oids) > 0 {
-		a.hasPushed, err = s.HasPushed(ctx, x.caller.Actor())
+	a.isKnown = x.hasSeen
+	if a.oids, err = s.AwaitedLFS(ctx, sizes); err == nil && len(a.oids) > 0 && !a.isKnown {
+		a.isKnown, err = s.HasPushed(ctx, x.caller.Actor())
 	}
 	return a, err
 }
