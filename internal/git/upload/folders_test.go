@@ -85,6 +85,34 @@ func TestAShallowCloneGetsAllTreesAndOnlyItsFiles(t *testing.T) {
 	}
 }
 
+// Servers of format 9 left trees out.
+func TestATreeThatWasLeftOutBringsThoseOfTheShallowCommits(t *testing.T) {
+	t.Parallel()
+	origin, edit := wideOrigin(t, rand.New(rand.NewPCG(2, 2)))
+	edit(100)
+	edit(100)
+	origin.Commit(map[string]string{"later/d/f": "later"})
+	h := newHost(t, origin)
+	h.publish()
+	h.derive("main")
+	id := func(rev string) string { return origin.Git("rev-parse", rev) }
+	treesOf := func(revs ...string) []string {
+		return slices.Sorted(slices.Values(strings.Fields(origin.Git(append([]string{"rev-list", "--objects", "--no-object-names", "--filter=blob:none"}, revs...)...))))
+	}
+	for name, c := range map[string]struct{ want, filter, expected string }{
+		"one that was left out":         {"main~3:a1/b1", "blob:none", "main~3^{tree} main~1^{tree}"},
+		"one of no shallow commit":      {"main:later", "blob:none", "main:later"},
+		"a commit's, as tree:0 lacks":   {"main~3^{tree}", "blob:none", "main~3^{tree}"},
+		"one with the filter of folder": {"main~3:a1/b1", cone.FilterPrefix + "a0", "main~3:a1/b1"},
+	} {
+		unknown := strings.Repeat("1", len(id("main")))
+		got := h.objectsFor("want "+id(c.want), "shallow "+id("main~3"), "shallow "+id("main~1"), "shallow "+unknown, "filter "+c.filter)
+		if expected := treesOf(strings.Fields(c.expected)...); !slices.Equal(got, expected) {
+			t.Errorf("%s: got %d trees, want %d", name, len(got), len(expected))
+		}
+	}
+}
+
 // A sparseJob is stock Git with a sparse index.
 type sparseJob struct {
 	*gittest.Repo

@@ -8,7 +8,7 @@
   An independent check went further. With a stray folder such as `b/__pycache__`, `git diff` or `git describe --dirty` under that variable rewrote the index, and the next plain `git commit -a` deleted 54 files.
   Some editors and agents' tools set it for such reads. And a fetch from a second remote failed with "did not send all necessary objects".
 - **Cause:** Git's `expand_index` ignores a tree that it cannot read. It stops only if it has tried to fetch that and failed, which it has done since 2.39. Any clone that lacks trees has this.
-- **Fix:** Every client gets every tree. The cut is deleted, with the plan that sent the missing trees later, and the check of Git's version. `kedge clone` refuses a pack that lacks a tree.
+- **Fix:** Every client gets every tree. The cut is deleted, with the check of Git's version. The plan that sends missing trees at once stays, for clones from before the upgrade: without it, an independent check saw `git ls-files` make 380 fetches. `kedge clone` refuses a pack that lacks a tree.
   The feature that a server advertises has a new name, so a new `kedge clone` asks a server of format 9 for `blob:none`. It sets `extensions.partialClone` in every partial clone: without that, `git sparse-checkout disable` after `git remote remove` left an index that could not be committed.
 - **Tried first:** To cut only for a token that cannot write. Another token pushed the damage.
 - **Checked:** With all trees and no blobs, Git 2.39 and 2.56 staged nothing after `sparse-checkout add`, `disable` or `diff`, whether fetching was forbidden, the remote removed, or the server gone.

@@ -20,13 +20,15 @@ var blobless = Filter{omitted: setOf(git.TypeBlob)}
 // errUnsuited is why a request gets the plan of plain blob:none.
 var errUnsuited = errors.New("the request does not suit the plan")
 
-// sparsePlan returns the plan of a request that has the filter of folders.
+// sparsePlan returns the plan of a request that has the filter of folders, or that follows from one.
 // Otherwise it returns nil, and leaves the job with a filter that has no folders.
-func (j *job) sparsePlan() (*listPlan, error) {
-	if j.Filter.folders == nil {
-		return nil, nil
+func (j *job) sparsePlan() (p *listPlan, err error) {
+	switch {
+	case j.Filter.folders != nil:
+		p, err = j.folderPlan()
+	case j.mayWantLeftOut():
+		p, err = j.leftOutPlan()
 	}
-	p, err := j.folderPlan()
 	if errors.Is(err, errUnsuited) || errors.Is(err, errTooLarge) {
 		return nil, nil
 	}
