@@ -121,15 +121,23 @@ func TestImportAndMirrorSupplyAnObjectToAReusedName(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Config{})
 	s := c.Servers[0]
 	work, contents := withFiles(t, c, 1)
-	work.Git("push", s.Remote("old/web"), "main")
+	work.Git("push", "--no-verify", "-o", "allow-missing-lfs", s.Remote("old/web"), "main")
 	for repo, args := range map[string][]string{
 		"acme/imported": {"import", "acme/imported", work.Dir}, "acme/restored": {"import", "acme/restored", work.Dir, "--replace"},
-		"acme/mirrored": {"mirror", "acme/mirrored", s.Remote("old/web"), "--adopt"},
+		"acme/mirrored": {"mirror", "acme/mirrored", s.Remote("old/web"), "--finish"},
 	} {
 		for _, method := range []string{"PUT", "DELETE", "PUT"} {
 			change(t, c, method, repo)
 		}
-		work.Git("push", "--no-verify", "-o", "allow-missing-lfs", testcluster.WithToken(s.Remote(repo), stranger(c)), "main")
+		if args[0] == "import" {
+			work.Git("push", "--no-verify", "-o", "allow-missing-lfs", testcluster.WithToken(s.Remote(repo), stranger(c)), "main")
+		} else {
+			if _, err := c.Kedge("mirror", repo, s.Remote("old/web"), "--server", s.URL, "--token", stranger(c)); err == nil {
+				t.Error("the first pass does not report the object that the source lacks")
+			}
+			put(t, s, c.Token, "old/web", contents[0], http.StatusOK)
+			get(t, s, stranger(c), repo, contents[0], http.StatusNotFound)
+		}
 		// Position 1 is of the deleted repository.
 		if status, _ := s.Do("PUT", pathOf(repo, contents[0])+"?seen=1", c.Token, strings.NewReader(contents[0])); status == http.StatusOK {
 			t.Errorf("%s takes an upload for the deleted repository", repo)
