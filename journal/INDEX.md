@@ -278,6 +278,7 @@
 1. [A client's retry passed for a new request](bugs/fixed/client-retry-takes-new-position.md)
 1. [Eight connections that ended together let a write go unchecked](bugs/fixed/connections-closed-together-end-the-check.md)
 1. [A server on a copy of the bucket joined the live cluster](bugs/fixed/copied-bucket-joins.md)
+1. [The copy deleted a file of the audit trail that its source had lost](bugs/fixed/copy-deletes-a-lost-audit-file.md)
 1. [A copy missed a rollback whose traces had all expired](bugs/fixed/copy-misses-an-expired-rollback.md)
 1. [A stale copy of a hold vouched for a swept file](bugs/fixed/copy-vouches-for-swept.md)
 1. [A page of another file's records passed in an LFS upload](bugs/fixed/crc-of-a-clients-records.md)
@@ -315,6 +316,7 @@
 1. [An interrupted restore advised a repeat, and did not say that it had been made](bugs/fixed/interrupted-restore-says-run-it-again.md)
 1. [Two restores in a row could leave the log without a record that the index had kept](bugs/fixed/kept-record-and-two-restores.md)
 1. [A commit with a key and a position overwrote a newer file](bugs/fixed/keyed-commit-ignores-since.md)
+1. [A copier that was killed left a hole in the audit trail](bugs/fixed/killed-copy-loses-the-audit-trail.md)
 1. [An older server took a push's label for the end of its view](bugs/fixed/label-taken-for-a-view.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/fixed/late-landings.md)
 1. [A request that its client had given up applied later, and undid newer work](bugs/fixed/late-requests.md)
@@ -350,6 +352,7 @@
 1. [A collection deleted an undeleted repository's LFS objects once its pin on itself was gone](bugs/fixed/own-lfs-rests-on-a-pin.md)
 1. [Deleting an owner dropped its webhooks' last events](bugs/fixed/owners-deletion-drops-its-last-events.md)
 1. [A push was acknowledged without an LFS object, if an earlier push had brought its pointer](bugs/fixed/pointer-tracked-later.md)
+1. [A copy that spanned a raise of the level dropped its audit trail](bugs/fixed/promoted-copy-forgets-the-audit-trail.md)
 1. [A prune through the active view, and then `git push --mirror`, deletes the idle refs](bugs/fixed/prune-through-the-active-view.md)
 1. [Below level 7, a purge of an erased name reaches strangers](bugs/fixed/purge-of-an-erased-name-reaches-strangers.md)
 1. [A purge erased a suspended owner's deleted fork](bugs/fixed/purge-reaches-a-suspended-owner.md)
@@ -500,6 +503,7 @@
 1. [A mirror took one LFS request's status for another's](bugs/fixed/lfs-status-of-another-request.md)
 1. [The Go client said `over_limit` of a commit that was made](bugs/fixed/limit-refuses-a-copy.md)
 1. [A log that has skipped to 2⁴⁸ shares positions with its imported copy](bugs/fixed/log-at-the-limit-shares-positions.md)
+1. [A lost file of the audit trail left no sign](bugs/fixed/lost-audit-file-is-silent.md)
 1. [The list of forks leaves out one whose index is lost](bugs/fixed/lost-fork-is-not-listed.md)
 1. [`repo list` omits a repository whose index is lost](bugs/fixed/lost-index-is-not-listed.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)

@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 type bucketFormatCommand struct {
@@ -33,7 +34,8 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Level != nil && *c.Level > present.Stored() {
+	was := present.Stored()
+	if c.Level != nil && *c.Level > was {
 		if isCopy, err := bucketcopy.IsUnused(ctx, store); err != nil {
 			return err
 		} else if isCopy {
@@ -58,6 +60,11 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 	if c.Level != nil {
 		if err := present.Raise(ctx, *c.Level); err != nil {
 			return err
+		}
+	}
+	if present.Stored() >= wal.Format10 && was < wal.Format10 {
+		if err := trail.NoteAll(ctx, store); err != nil {
+			return fmt.Errorf("the level has been raised, but the older files of the audit trail get their notes only from the next sweep: %w", err)
 		}
 	}
 	for _, name := range stopped {

@@ -26,7 +26,7 @@ func (*repairCommand) Help() string {
 
 A cache has no LFS objects, and no files under 256 KiB. To repair an LFS object of over 256 MiB from a clone, first try to download it, so that the server finds the damage.
 
-It also covers the name's deleted repositories, and files that only forks need. It cannot protect a deleted fork whose files its parent has replaced: undelete the fork, and repair again. If the table of LFS objects is lost with no copy, it writes a new one. Every pointer whose object is absent may then count as lost. For a lost index, use kedge bucket take-back.`
+It also covers the name's audit trail, its deleted repositories, and files that only forks need. It cannot protect a deleted fork whose files its parent has replaced: undelete the fork, and repair again. If the table of LFS objects is lost with no copy, it writes a new one. Every pointer whose object is absent may then count as lost. For a lost index, use kedge bucket take-back.`
 }
 
 func (c *repairCommand) Run(ctx context.Context) error {

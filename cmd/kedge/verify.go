@@ -12,7 +12,7 @@ type verifyCommand struct {
 }
 
 func (*verifyCommand) Help() string {
-	return `It reads all that the log names from the bucket, and checks every hash, every Git and LFS object, and that each retained ref value is whole. It writes nothing, and fails if anything is wrong. Example:
+	return `It reads all that the log names from the bucket, and checks every hash, every Git and LFS object, that each retained ref value is whole, and the audit trail. It writes nothing, and fails if anything is wrong. Example:
 
     kedge verify acme/web --bucket s3://acme-git
 

@@ -36,6 +36,10 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 	if err != nil {
 		return verify.Repaired{}, err
 	}
+	fromOwnCopy, err := isOfSameCluster(ctx, b, from)
+	if err != nil {
+		return verify.Repaired{}, err
+	}
 	var rewritePins func(context.Context, []wal.Repo) error
 	if isCopy {
 		unused := bucketcopy.Unused{Bucket: b}
@@ -57,8 +61,21 @@ func Repair(ctx context.Context, b bucket.Bucket, repo wal.Repo, from verify.Sou
 	defer replicas.Close()
 	service = maintain.New(maintain.Config{Bucket: b, Replicas: replicas})
 	defer service.Close()
-	service.Verifier.RewritePins = rewritePins
+	service.Verifier.RewritePins, service.Verifier.FromOwnCopy = rewritePins, fromOwnCopy
 	return service.Verifier.Repair(ctx, repo, from, disk.TempDir(), progress)
+}
+
+func isOfSameCluster(ctx context.Context, b bucket.Bucket, from verify.Source) (bool, error) {
+	other, isBucket := from.(BucketSource)
+	if !isBucket {
+		return false, nil
+	}
+	ours, err := bucketcopy.ClusterOf(ctx, b)
+	if err != nil {
+		return false, err
+	}
+	theirs, err := bucketcopy.ClusterOf(ctx, other.Bucket)
+	return ours != "" && ours == theirs, err
 }
 
 // A FolderSource is a server's cache, or a copy of the bucket with a file for each key.

@@ -54,7 +54,7 @@ func ReadRules(ctx context.Context, b Bucket) (Rules, error) {
 // folders has the start of every key that Kedge writes. The bucket may hold other things beside them, with rules of their own.
 var folders = []string{
 	"announce/", "audit/", "cluster/", "copy/", "data/", "erased/", "expiring/", "fingerprints/", "forks/", "format/", "holds/",
-	"hooks/", "index/", "keys/", "limits/", "maintain/", "members/", "names/", "purged/", "revoked/",
+	"hooks/", "index/", "keys/", "limits/", "maintain/", "members/", "names/", "purged/", "revoked/", "trail/",
 }
 
 // CanMatch reports whether a rule's prefix can match a key of a cluster whose own prefix is given.

@@ -61,6 +61,7 @@ type Copier struct {
 	source, copy *logs
 	// accepted is [Config.Accept] until a pass has used it.
 	accepted atomic.Pointer[[]string]
+	level    copiedLevel
 	// takesBack says that To is the bucket of which From is the copy.
 	takesBack bool
 	// prunedAt is when the last pruning was, in nanoseconds, if that is known.

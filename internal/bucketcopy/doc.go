@@ -2,8 +2,8 @@
 //
 // After each of its writes, the copy is a sound bucket:
 //
-//   - A repository's index is written last, after its files (files.go) and after the pins that keep
-//     those which it borrows (claims.go). So no repository depends on when another was copied.
+//   - A repository's index is written last, after its files (files.go), its audit trail (trail.go), its format's level (level.go)
+//     and the pins that keep what it borrows (claims.go). So no repository depends on when another was copied.
 //   - An index is replaced only by one whose log continues it (continues.go), and any other key only by sound bytes
 //     that follow from its own (held.go). The way back from a loss is in takeback.go.
 //   - Each index ends in a [wal.Skip], and a name with no index begins far ahead (serve.go). So no position

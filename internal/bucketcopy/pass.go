@@ -62,6 +62,8 @@ type pass struct {
 	patience time.Duration
 	// sourceWasCopied says that the source is a copy, or began as one.
 	sourceWasCopied bool
+	// term is the source's, as it was when it was first needed.
+	term func() (trail.Term, error)
 
 	mu     sync.Mutex
 	report Report
@@ -74,6 +76,8 @@ type pass struct {
 	lackingLFS []wal.Repo
 	// damaged has those, and all others of which the source has lost a file.
 	damaged []wal.Repo
+	// lostOfTrail has the files of the audit trail that only the copy has whole.
+	lostOfTrail []string
 	// purges has the notes of purges that the copy lacks.
 	purges map[wal.Repo][]pair
 }
@@ -101,6 +105,7 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 		asOf = source.AsOf
 	}
 	p.sourceWasCopied = source.Writer != ""
+	p.term = sync.OnceValues(func() (trail.Term, error) { return trail.ReadTerm(ctx, p.From) })
 	p.borrowed.Clear()
 	p.pins.Clear()
 	p.checked.beginPass()
@@ -123,15 +128,16 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 		if err := p.carryPurges(ctx); err != nil {
 			return err
 		}
-		// It comes last, so that it has all that the copied logs have given up.
-		if err := p.copySpan(ctx, span{prefix: trail.Prefix}); err != nil {
-			return err
+		for _, prefix := range ofTrail { // The indexes have brought all but what has changed without one.
+			if err := p.copySpan(ctx, span{prefix: prefix}); err != nil {
+				return err
+			}
 		}
 		p.memo.endPass(cutsOf(p.pages))
 	}
 	p.accepted.Store(nil)
 	if p.first != nil {
-		return errors.Join(fmt.Errorf("%d repositories or other keys were not copied. The first: %w", p.report.Failed+p.report.Held, p.first), p.checkSource(ctx))
+		return errors.Join(fmt.Errorf("%d repositories or other keys were not copied. The first: %w", p.report.Failed+p.report.Held, p.first), p.checkSource(ctx), p.trailError())
 	}
 	err = p.mark(ctx, func(m *marker) error {
 		m.AsOf, m.Whole = asOf.UTC(), true
@@ -140,7 +146,7 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 	if err != nil {
 		return err
 	}
-	err = p.checkSource(ctx)
+	err = errors.Join(p.checkSource(ctx), p.trailError())
 	if len(p.lackingLFS) > 0 {
 		return fmt.Errorf("%d repositories were copied without LFS objects that the source has lost or damaged; see kedge verify %s",
 			len(p.lackingLFS), slices.Min(p.lackingLFS))
@@ -175,7 +181,11 @@ func (p *pass) checkSource(ctx context.Context) error {
 func (p *pass) copyClustersKeys(ctx context.Context) error {
 	stored, _, err := readIfAny(ctx, p.From, level.Key)
 	if err == nil {
-		err = p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut, []string{trail.Prefix})})
+		err = p.copySpan(ctx, span{except: slices.Concat(ofRepos, leftOut, ofTrail)})
+	}
+	p.level.set(0)
+	if err == nil && p.first == nil {
+		p.level.set(level.Parse(stored))
 	}
 	if err != nil || p.first != nil || p.marker.Load().Stamped || level.Parse(stored).Legacy().DropsStamps {
 		return err
@@ -249,7 +259,7 @@ func (p *pass) findChanged(ctx context.Context, s span, found func(pair)) error 
 			if isIndex && inSource {
 				add.Repos++
 			}
-			isLost := !inSource && prefixAmong(neverDeleted, k.key) != ""
+			isLost := !inSource && (prefixAmong(neverDeleted, k.key) != "" || strings.HasPrefix(k.key, trail.Prefix))
 			if known := p.memo.meet(k); isLost || (inSource && !known) {
 				found(k)
 			}
@@ -283,7 +293,9 @@ func repoOf(key string) (_ wal.Repo, isIndex bool) {
 
 // copyKey fails only if every other key would too.
 func (p *pass) copyKey(ctx context.Context, k pair) (err error) {
-	if repo, isIndex := repoOf(k.key); k.from.Key == "" {
+	if prefixAmong(ofTrail, k.key) != "" {
+		err = p.compareOfTrail(ctx, k)
+	} else if repo, isIndex := repoOf(k.key); k.from.Key == "" {
 		err = p.keepLost(ctx, k)
 	} else if isIndex {
 		err = p.copyRepo(ctx, &repoCopy{Copier: p.Copier, repo: repo, pair: k})
@@ -369,19 +381,19 @@ func (p *pass) copyRepo(ctx context.Context, r *repoCopy) error {
 }
 
 // copyPlain copies a key that is no part of a repository.
-func (p *pass) copyPlain(ctx context.Context, k pair) error {
+func (c *Copier) copyPlain(ctx context.Context, k pair) error {
 	if k.from.Size > memoryBytes/2 {
-		p.Log.Warn("leaving out a key that is too large to be Kedge's", "key", k.key)
+		c.Log.Warn("leaving out a key that is too large to be Kedge's", "key", k.key)
 		return nil
 	}
-	release, err := p.reserve(ctx, k.from.Size)
+	release, err := c.reserve(ctx, k.from.Size)
 	if err != nil {
 		return err
 	}
 	defer release()
 	data := []byte{}
 	if k.from.Size > 0 {
-		data, k.from, err = p.From.Get(ctx, k.key, bucket.Absent, bucket.Listed(k.from.Version))
+		data, k.from, err = c.From.Get(ctx, k.key, bucket.Absent, bucket.Listed(k.from.Version))
 	}
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil
@@ -389,26 +401,25 @@ func (p *pass) copyPlain(ctx context.Context, k pair) error {
 		return err
 	}
 	if k.to.Version != bucket.Absent && trail.IsDamaged(ctx, k.key, data) {
-		p.Log.Warn("a file of the audit trail is damaged in the source, so the copy keeps its own", "key", k.key)
-		return nil
+		return errTrailDamaged
 	}
 	mustRead := successors[k.key] != nil && k.to.Version != bucket.Absent
 	return swapping(ctx, func() (again bool, err error) {
 		var old []byte
 		if mustRead {
-			if old, k.to.Version, err = p.replaceable(ctx, k.key); err != nil {
+			if old, k.to.Version, err = c.replaceable(ctx, k.key); err != nil {
 				return false, err
 			}
 		}
 		mustRead = true
-		if err := checkSuccessor(k.key, old, data); err != nil && !p.forgives(k.key, err) {
+		if err := checkSuccessor(k.key, old, data); err != nil && !c.forgives(k.key, err) {
 			return false, &heldError{k.key, err}
 		}
-		if k.to.Version, err = p.To.Swap(ctx, k.key, k.to.Version, data); err != nil {
+		if k.to.Version, err = c.To.Swap(ctx, k.key, k.to.Version, data); err != nil {
 			return true, err
 		}
-		p.written.Add(int64(len(data)))
-		p.memo.add(k)
+		c.written.Add(int64(len(data)))
+		c.memo.add(k)
 		return false, nil
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/fork"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 const (
@@ -77,6 +78,10 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 		return nil, err
 	}
 	defer p.logs.close()
+	term, err := trail.ReadTerm(ctx, p.From)
+	if err != nil {
+		return nil, err
+	}
 	var (
 		group errgroup.Group
 		due   []string // They all have one owner.
@@ -93,7 +98,9 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 			return nil, errors.Join(err, group.Wait())
 		}
 		for _, k := range page {
-			if k.from.Key != "" || wal.RevokesAt(k.key, time.Now()) { // No server deletes the latter, so the source has lost it.
+			// No server deletes these yet, so the source has lost them.
+			isLost := wal.RevokesAt(k.key, time.Now()) || (prefixAmong(ofTrail, k.key) != "" && !term.IsOver(k.key))
+			if k.from.Key != "" || isLost {
 				continue
 			}
 			hash := xxhash.Sum64String(k.key)

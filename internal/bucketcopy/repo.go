@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/legacy"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 const (
@@ -38,6 +39,8 @@ type repoCopy struct {
 	isLong bool
 	// mayHaveChanged says that a swap of it has failed.
 	mayHaveChanged bool
+	// trailCopied is that of the last position whose audit trail the copy has been given.
+	trailCopied trail.Mark
 
 	// doubted has the keys that the last attempt could not read.
 	doubted []string
@@ -103,6 +106,12 @@ func (r *repoCopy) prepare(ctx context.Context) ([]byte, error) {
 	r.from.Version = n.head.Version
 	r.isLong = !n.head.Index.Older.IsZero()
 	if err := r.copyFiles(ctx, n); err != nil {
+		return nil, err
+	}
+	if err := r.copyLevelFor(ctx, n.head.Index.Format); err != nil {
+		return nil, err
+	}
+	if err := r.copyTrail(ctx, n); err != nil {
 		return nil, err
 	}
 	if err := r.writeClaims(ctx, n); err != nil {

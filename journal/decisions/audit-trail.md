@@ -17,10 +17,12 @@ Topic: upkeep.
 
 **How it stays whole.** Four entries give events up: a `Condemn` that expires, a `Forget`, a `Purge`, and a `Fork` that replaces its deletion. Whoever proposes one first writes those events. So a reader who takes a snapshot and then lists the files misses nothing. A file that is written twice does no harm, since the reader goes by position. An attempt first lists what is there, so a collection that is overtaken does not copy gigabytes again.
 
-**What it costs.** A collection that expires events makes one listing, and for each 4 MiB one read of the age counter and one write. The sweep of all repositories lists `audit/` once, and so does each pass of a copy, after the indexes. A small repository that only grows is never collected, and gets no file. A file of 102 records, nearly all commits to new branches, took 9,270 bytes. The trail has not been run at 250 pushes a second.
+**What it costs.** A collection that expires events makes one listing, and for each 4 MiB one read of the age counter and one write. The sweep of all repositories lists `audit/` once, and so does each pass of a copy. A small repository that only grows is never collected, and gets no file. A file of 102 records, nearly all commits to new branches, took 9,270 bytes. The trail has not been run at 250 pushes a second.
 
 **Age.** A file goes only when the counter and the store's clock both say so. The counter alone will not do: one that is begun anew starts at the time of day, and so jumps over all the time in which no server ran.
 
 **The setting is the bucket's,** and no server's flag. With a flag, one server that was started without it would delete 310 of 400 days. No token can shorten it.
 
-**What was given up.** Nothing links the files, so the loss of one is not noticed. A chain would need a gap that has aged out to be told from one that is lost. There is no index by ref or actor either, so a query reads every record from its first day on.
+**A loss is shown by a note.** At first nothing linked the files, so [the loss of one was silent](../bugs/fixed/lost-audit-file-is-silent.md). That entry has the options.
+
+**What was given up.** There is no index by ref or actor, so a query reads every record from its first day on.

@@ -123,8 +123,7 @@ func unseal(magic string, data []byte, v any) error {
 	if err != nil {
 		return err
 	}
-	end := len(data) - crc32.Size
-	if end < headerBytes || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+	if !HasChecksum(data) {
 		return fmt.Errorf("%w: %s fails its checksum", ErrFormat, magic)
 	}
 	if err := decoding.Unmarshal(body[:len(body)-crc32.Size], v); err != nil {

@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"hash/crc32"
 
 	"github.com/fxamacker/cbor/v2"
@@ -109,6 +110,12 @@ func DecodeEvents(ctx context.Context, data []byte) ([]Event, error) {
 		}
 	}
 	return events, nil
+}
+
+// HasChecksum reports whether a page ends in the checksum of the rest, whatever its version.
+func HasChecksum(data []byte) bool {
+	end := len(data) - crc32.Size
+	return end >= headerBytes && binary.BigEndian.Uint32(data[end:]) == crc32.Checksum(data[:end], castagnoli)
 }
 
 // SalvageEvents reads a segment's file without its link or index, up to the first damaged page.

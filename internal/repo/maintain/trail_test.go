@@ -2,7 +2,9 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
@@ -73,6 +76,9 @@ func TestTrailOutlastsACollectorThatIsKilled(t *testing.T) {
 				s.checkRecords(want)
 				s.gc()
 				s.checkRecords(want)
+				if notes := w.keysUnder(trail.NotePrefix); len(notes) != 1 {
+					t.Fatalf("the trail has the notes %q", notes)
+				}
 				if state := w.storedState(); len(state.Events())+len(state.History) > 0 || len(w.trailFiles()) != 1 {
 					t.Fatalf("the log has kept its events, or the trail has the files %v", w.trailFiles())
 				}
@@ -164,11 +170,129 @@ func TestTrailSaysWhatTheBucketHasLost(t *testing.T) {
 		if got := s.records(); len(got) != 2 || !strings.HasPrefix(got[0], lost) || got[1] != want[1] {
 			t.Errorf("after the loss of a segment, the trail has %q", got)
 		}
+		w.check()
 		must(bucket.Write(w.Context(), w.bucket, w.trailFiles()[0].Key, []byte("damaged")))
 		if got := s.records(); len(got) != 1 || !strings.HasPrefix(got[0], lost) {
 			t.Errorf("after damage to its file, the trail has %q", got)
 		}
+		s.checkVerifyNames(w.trailFiles()[0].Key)
+	})
+}
+
+// checkVerifyNames wants a file of the trail to be all that is wrong.
+func (s *server) checkVerifyNames(key string) {
+	s.Helper()
+	if _, err := s.Verify(s.Context(), s.repo, func(string) {}); !errors.Is(err, jobs.ErrDamaged) || !strings.Contains(err.Error(), key+"; all else is sound") {
+		s.Errorf("verify gives %v; want it to name %s", err, key)
+	}
+}
+
+// fillTrail leaves a file for each of three pushes.
+func (s *server) fillTrail() (records []string, files []bucket.Info) {
+	for n := range 3 {
+		s.push(fmt.Sprint("b", n), git.ID{}, adding(blob(n, 10)))
+		s.gc() // It dates the push.
+		s.outliveRetention()
+		s.gc()
+	}
+	if records, files = s.records(), s.trailFiles(); len(records) != 3 || len(files) != 3 {
+		s.Fatalf("the trail has %q, in %v", records, files)
+	}
+	return records, files
+}
+
+func TestEachLostFileOfTheTrailIsShownAndPutBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		want, files := s.fillTrail()
+		for i, o := range files {
+			data := must(io.ReadAll(bucket.Stream(w.Context(), w.bucket, o)))
+			must(0, w.bucket.Delete(w.Context(), o.Key))
+			got := s.records()
+			if len(got) != 3 || !strings.HasPrefix(got[i], fmt.Sprint(wal.EventLost, " ")) || got[(i+1)%3] != want[(i+1)%3] || got[(i+2)%3] != want[(i+2)%3] {
+				t.Errorf("without file %d, the trail has %q", i, got)
+			}
+			s.checkVerifyNames(o.Key)
+			if done := s.repair(backup{o.Key: data[1:]}); !slices.Equal(done.Lost, []string{o.Key}) {
+				t.Errorf("a repair from a damaged copy gives %+v", done)
+			}
+			s.repair(backup{o.Key: data})
+			s.checkRecords(want)
+			w.check()
+		}
+	})
+}
+
+func TestTrailWithNoNotesIsWholeAndGetsThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		want, files := s.fillTrail()
+		must(0, w.bucket.Delete(w.Context(), w.keysUnder(trail.NotePrefix)...))
+		s.checkRecords(want)
 		w.check()
+		s.sweepAll()
+		must(0, w.bucket.Delete(w.Context(), files[1].Key))
+		s.checkVerifyNames(files[1].Key)
+
+		must(0, trail.SetPeriod(w.Context(), w.bucket, w.retain))
+		w.outlive(2 * w.retain)
+		s.sweepAll()
+		must(0, w.bucket.Delete(w.Context(), trail.PeriodKey))
+		if got, notes := s.records(), must(bucket.ListAll(w.Context(), w.bucket, trail.NotePrefix)); len(got)+len(notes) > 0 {
+			t.Errorf("after its time, and with a longer period, the trail has %q, and the notes %v", got, notes)
+		}
+		w.check()
+	})
+}
+
+func TestFileThatIsLostBeforeItsEventsExpireIsWrittenAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 10)))
+		want := s.records()
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			must(0, s.trail().KeepExpiring(w.Context(), snap, snap.Position))
+		})
+		must(0, w.bucket.Delete(w.Context(), w.trailFiles()[0].Key))
+		s.checkRecords(want)
+		w.outliveRetention()
+		s.gc()
+		s.checkRecords(want)
+		w.check()
+	})
+}
+
+func TestLogOfANewerFormatThanItsBucketKeepsItsTrail(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 10)))
+		must(bucket.Write(w.Context(), w.bucket, level.Key, fmt.Append(nil, wal.Format8)))
+		behind := propose.New(s.trail().Replicas.Set.Config(), propose.Config{Level: must(level.Open(w.Context(), w.bucket))})
+		defer behind.Close()
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			must(0, trail.Keeper{Bucket: w.bucket, Replicas: behind}.KeepExpiring(w.Context(), snap, snap.Position))
+		})
+		if len(w.trailFiles()) != 1 {
+			t.Error("the events were not kept")
+		}
+	})
+}
+
+func TestHistoryOfANewerBuildIsNotCalledLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.push("main", git.ID{}, adding(blob(1, 10)))
+		page := wal.EncodeEvents(nil)
+		page[len("KHIS")] = byte(wal.NewestFormat + 1)
+		link := must(bucket.Write(w.Context(), w.bucket, testRepo.NewKey(0, wal.KindHistory), page))
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			kept := snap.History
+			defer func() { snap.History = kept }()
+			snap.History = []wal.Segment{{Link: link, First: 1, Last: snap.Position}}
+			if err := s.trail().KeepExpiring(w.Context(), snap, snap.Position); !errors.Is(err, wal.ErrVersion) || len(w.trailFiles()) > 0 {
+				t.Errorf("it gives %v, and writes %v", err, w.trailFiles())
+			}
+		})
 	})
 }
 
@@ -209,7 +333,7 @@ func TestOnlyAnExpiryAtLevel9TouchesTheTrail(t *testing.T) {
 		inWorldAt(t, format, func(w *world) {
 			s := w.start()
 			s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-				if strings.HasPrefix(call.Key, trail.Prefix) {
+				if strings.HasPrefix(call.Key, trail.Prefix) || strings.HasPrefix(call.Key, trail.NotePrefix) {
 					t.Errorf("at level %d it calls %+v", format, call)
 				}
 				return apply()

@@ -25,8 +25,8 @@ type Keeper struct {
 
 // KeepExpiring must come before an entry that ends the retention of the positions up to one.
 func (k Keeper) KeepExpiring(ctx context.Context, snap *replica.Snapshot, through wal.Position) error {
-	if after := max(snap.Expired, max(snap.Born, 1)-1); after < snap.Changed {
-		return k.keep(ctx, snap.State, snap.ReadFile, after, through)
+	if after := givenUp(snap.State); after < snap.Changed {
+		return k.keep(ctx, snap, after, through)
 	}
 	return nil
 }
@@ -37,7 +37,7 @@ func (k Keeper) KeepDeleted(ctx context.Context, snap *replica.Snapshot, from, t
 		if d.FirstEvent == 0 || d.Position < from || d.Position > through {
 			continue
 		}
-		if err := k.keep(ctx, snap.State, snap.ReadFile, d.FirstEvent-1, d.Position); err != nil {
+		if err := k.keep(ctx, snap, d.FirstEvent-1, d.Position); err != nil {
 			return err
 		}
 	}
@@ -45,13 +45,16 @@ func (k Keeper) KeepDeleted(ctx context.Context, snap *replica.Snapshot, from, t
 }
 
 // keep goes on from where an earlier attempt has ended. Below level 9 it does nothing, since older servers would leave holes.
-func (k Keeper) keep(ctx context.Context, s *wal.State, fetch wal.ReadFile, after, through wal.Position) (err error) {
-	if after >= through || s.Repo.Reserved() || k.Replicas.Format() < wal.Format9 {
+// A log's own format may be the newer: a server learns of a raise late, and an earlier release's copy can have missed one.
+func (k Keeper) keep(ctx context.Context, snap *replica.Snapshot, after, through wal.Position) error {
+	format := max(k.Replicas.Format(), snap.Head.Index.Format)
+	if after >= through || snap.Repo.Reserved() || format < wal.Format9 {
 		return nil
 	}
-	w := writer{Keeper: k, repo: s.Repo}
-	if w.done, err = k.keptUpTo(ctx, s.Repo, after); err == nil {
-		err = w.copy(ctx, s, fetch, through)
+	w := writer{Keeper: k, repo: snap.Repo, done: after, writesNotes: format >= wal.Format10}
+	err := w.passKept(ctx)
+	if err == nil {
+		err = w.copy(ctx, snap.State, snap.ReadFile, through)
 	}
 	if err != nil {
 		return fmt.Errorf("keep the audit trail: %w", err)
@@ -59,26 +62,34 @@ func (k Keeper) keep(ctx context.Context, s *wal.State, fetch wal.ReadFile, afte
 	return nil
 }
 
-// keptUpTo returns the end of the unbroken run of files that follows a position.
-func (k Keeper) keptUpTo(ctx context.Context, repo wal.Repo, after wal.Position) (wal.Position, error) {
-	for o, err := range bucket.Objects(ctx, k.Bucket, prefixOf(repo), keyBefore(repo, after)) {
-		if err != nil {
-			return 0, err
-		}
-		if f, ok := fileOf(o.Key); ok && f.first <= after+1 {
-			after = max(after, f.last)
-		}
-	}
-	return after, nil
-}
-
 // A writer has written the files up to done, and holds the records since.
 type writer struct {
 	Keeper
-	repo    wal.Repo
-	done    wal.Position
-	records []wal.Event
-	bytes   int64
+	repo        wal.Repo
+	writesNotes bool
+	done        wal.Position
+	records     []wal.Event
+	bytes       int64
+}
+
+// passKept moves to the end of the unbroken run of files that follows. An earlier attempt may have ended before a note.
+func (w *writer) passKept(ctx context.Context) error {
+	for o, err := range bucket.Objects(ctx, w.Bucket, PrefixOf(w.repo), keyBefore(w.repo, w.done)) {
+		if f, ok := fileOf(o.Key); err == nil && ok && f.first <= w.done+1 {
+			w.done, err = max(w.done, f.last), w.note(ctx, o.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) note(ctx context.Context, key string) error {
+	if !w.writesNotes {
+		return nil
+	}
+	return writeNote(ctx, w.Bucket, key)
 }
 
 // copy takes one segment at a time, so that a lost one costs only its own events, and holds up no collection.
@@ -89,7 +100,7 @@ func (w *writer) copy(ctx context.Context, s *wal.State, fetch wal.ReadFile, thr
 			end, rest = min(end, max(next, rest[0].Last)), rest[1:]
 		}
 		for e, err := range history.Between(ctx, s, fetch, next, end) {
-			if loss.Is(err) || errors.Is(err, wal.ErrFormat) {
+			if loss.Is(err) || (errors.Is(err, wal.ErrFormat) && !errors.Is(err, wal.ErrVersion)) { // A newer build can read the latter.
 				e, err = wal.Event{Position: end, Kind: wal.EventLost, UnixMillis: time.Now().UnixMilli()}, nil
 			}
 			if err == nil {
@@ -125,11 +136,10 @@ func (w *writer) flush(ctx context.Context, through wal.Position) error {
 	if err != nil {
 		return err
 	}
-	f := file{first: w.done + 1, last: through, written: now.Tick()}
-	for _, e := range w.records {
-		f.latestMillis = max(f.latestMillis, e.UnixMillis)
+	key := PrefixOf(w.repo) + file{first: w.done + 1, last: through, latestMillis: latestMillis(w.records), written: now.Tick()}.name()
+	if _, err := bucket.Write(ctx, w.Bucket, key, wal.EncodeEvents(w.records)); err != nil {
+		return err
 	}
-	_, err = bucket.Write(ctx, w.Bucket, prefixOf(w.repo)+f.name(), wal.EncodeEvents(w.records))
 	w.done, w.records, w.bytes = through, nil, 0
-	return err
+	return w.note(ctx, key)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/age"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -50,23 +52,80 @@ func SetPeriod(ctx context.Context, b bucket.Bucket, period time.Duration) error
 	return err
 }
 
+// A Term tells how much of their time files have left. It may take them for older than a sweep does, but hardly for younger.
+type Term struct {
+	period time.Duration
+	// now is zero if the bucket's period or its age counter cannot be read.
+	now wal.Tick
+}
+
+// counterLag is more than the stored counter is behind a sweeper's time.
+const counterLag = time.Minute
+
+// ReadTerm returns a bucket's, as it is now.
+func ReadTerm(ctx context.Context, b bucket.Bucket) (Term, error) {
+	period, err := ReadPeriod(ctx, b)
+	var counter []byte
+	if err == nil {
+		counter, _, err = b.Get(ctx, age.Key, bucket.Absent)
+	}
+	if errors.Is(err, errBadPeriod) || errors.Is(err, bucket.ErrNotFound) {
+		return Term{}, nil
+	}
+	mark, _ := age.MarkOf(counter)
+	return Term{period, mark.Value}, err
+}
+
+func (t Term) left(key string) (_ time.Duration, isKnown bool) {
+	f, ok := fileOf(key)
+	return t.period - time.Duration(t.now-f.written)*time.Millisecond, ok && t.now != 0
+}
+
+// IsOver reports whether a file, or its note, is known to have had its time.
+func (t Term) IsOver(key string) bool {
+	left, isKnown := t.left(key)
+	return isKnown && left < 0
+}
+
+// IsRunning reports whether it is known that no sweep under the present period has deleted a file.
+func (t Term) IsRunning(key string) bool {
+	left, isKnown := t.left(key)
+	return isKnown && left > counterLag
+}
+
 // Sweep deletes the files that have had their time, by both the age counter and the store's clock, which has reached storeTime.
-// The clock may be wrong, and a counter that is begun anew may jump.
-func (k Keeper) Sweep(ctx context.Context, storeTime time.Time) (deletedBytes int64, _ error) {
-	for page, err := range bucket.Pages(ctx, k.Bucket, Prefix, "") {
+// The clock may be wrong, and a counter that is begun anew may jump. It also writes the notes that the others lack.
+func (k Keeper) Sweep(ctx context.Context, storeTime time.Time) (deletedBytes int64, err error) {
+	deletedBytes, err = k.sweep(ctx, Prefix, storeTime)
+	if err == nil && k.Replicas.Format() >= wal.Format10 {
+		if _, err = k.sweep(ctx, NotePrefix, storeTime); err == nil { // Those are of lost files.
+			err = NoteAll(ctx, k.Bucket)
+		}
+	}
+	if err != nil {
+		return 0, fmt.Errorf("sweep the audit trail: %w", err)
+	}
+	return deletedBytes, nil
+}
+
+func (k Keeper) sweep(ctx context.Context, prefix string, storeTime time.Time) (deletedBytes int64, _ error) {
+	for page, err := range bucket.Pages(ctx, k.Bucket, prefix, "") {
 		var due []bucket.Info
 		if err == nil && len(page) > 0 {
 			due, err = k.due(ctx, page, storeTime)
 		}
-		var keys []string
+		var keys, notes []string
 		for _, o := range due {
-			keys, deletedBytes = append(keys, o.Key), deletedBytes+o.Size
+			keys, notes, deletedBytes = append(keys, o.Key), append(notes, noteOf(o.Key)), deletedBytes+o.Size
 		}
-		if len(keys) > 0 {
+		if len(keys) > 0 && prefix == Prefix {
+			err = k.Bucket.Delete(ctx, notes...)
+		}
+		if len(keys) > 0 && err == nil {
 			err = k.Bucket.Delete(ctx, keys...)
 		}
 		if err != nil {
-			return 0, fmt.Errorf("sweep the audit trail: %w", err)
+			return 0, err
 		}
 	}
 	return deletedBytes, nil

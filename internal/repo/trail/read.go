@@ -51,19 +51,18 @@ func (r *reader) readAll(ctx context.Context) error {
 	if r.After >= r.snap.Position {
 		return nil
 	}
-	for o, err := range bucket.Objects(ctx, r.bucket, prefixOf(r.snap.Repo), keyBefore(r.snap.Repo, r.After)) {
+	for e, err := range entries(ctx, r.bucket, PrefixOf(r.snap.Repo), keyBefore(r.snap.Repo, r.After)) {
 		if err != nil {
-			return fmt.Errorf("%w: list the audit trail: %w", replica.ErrUnconfirmed, err)
+			return fmt.Errorf("%w: %w", replica.ErrUnconfirmed, err)
 		}
-		f, ok := fileOf(o.Key)
-		if !ok || f.last <= r.After {
+		if e.last <= r.After {
 			continue
 		}
 		// The log keeps a deleted repository's events for longer than its successor's.
-		if err := r.readLog(ctx, f.first-1); err != nil {
+		if err := r.readLog(ctx, e.first-1); err != nil {
 			return err
 		}
-		if err := r.readFile(ctx, o, f); err != nil {
+		if err := r.readFile(ctx, e); err != nil {
 			return err
 		}
 	}
@@ -85,29 +84,46 @@ func (r *reader) readLog(ctx context.Context, through wal.Position) error {
 	return nil
 }
 
-func (r *reader) readFile(ctx context.Context, o bucket.Info, f file) error {
-	if time.UnixMilli(f.latestMillis).Before(r.From) {
-		r.After = f.last
+func (r *reader) readFile(ctx context.Context, e entry) error {
+	if time.UnixMilli(e.latestMillis).Before(r.From) {
+		r.After = e.last
 		return nil
 	}
-	if err := cost.Of(ctx).Reserve(filePurpose, fileFactor*o.Size); err != nil {
+	if err := cost.Of(ctx).Reserve(filePurpose, fileFactor*e.size); err != nil {
 		return err
 	}
-	data, _, err := r.bucket.Get(ctx, o.Key, bucket.Absent)
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil // It has had its time since the listing.
-	} else if err != nil {
-		return fmt.Errorf("%w: read the audit trail: %w", replica.ErrUnconfirmed, err)
-	}
-	records, err := wal.DecodeEvents(ctx, data)
-	if errors.Is(err, wal.ErrFormat) {
-		records, err = []wal.Event{{Position: f.last, Kind: wal.EventLost, UnixMillis: f.latestMillis}}, nil
+	records, isBad, err := load(ctx, r.bucket, r.snap.State, e)
+	if isBad && e.first > givenUp(r.snap.State) {
+		return nil // The log still has its events.
+	} else if isBad {
+		records = []wal.Event{{Position: min(e.last, r.snap.Position), Kind: wal.EventLost, UnixMillis: e.latestMillis}}
 	}
 	for i := 0; i < len(records) && err == nil; i++ {
 		err = r.offer(records[i])
 	}
-	r.After = f.last
+	if len(records) > 0 {
+		r.After = e.last
+	}
 	return err
+}
+
+// load returns a file's records, unless it is lost or damaged. One that is gone and not missed has none.
+func load(ctx context.Context, b bucket.Bucket, s *wal.State, e entry) (_ []wal.Event, isBad bool, _ error) {
+	data, _, err := b.Get(ctx, e.key, bucket.Absent)
+	if err == nil {
+		records, err := e.decode(ctx, data)
+		if errors.Is(err, errDamaged) {
+			return nil, true, nil
+		}
+		return records, false, err
+	}
+	if errors.Is(err, bucket.ErrNotFound) {
+		isBad, err = isLost(ctx, b, s, e)
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("%w: read the audit trail: %w", replica.ErrUnconfirmed, err)
+	}
+	return nil, isBad, nil
 }
 
 // offer leaves out what is newer than the snapshot, whose access has been checked.

@@ -2,11 +2,12 @@
 //
 // Before an entry ends the retention of some events, its proposer writes them to files outside the log (keep.go). No log links
 // those, so no push, fetch or cold start meets them, and they outlast their repository. A reader joins them with the events
-// that the log still has (read.go). The sweep of all repositories deletes them by their age (period.go).
+// that the log still has (read.go). A note beside each file shows its loss (notes.go). The sweep of all repositories deletes them by their age (period.go).
 package trail
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,11 +30,12 @@ type file struct {
 // fileName begins with the last position, so that a listing can start at any.
 const fileName = "%020d-%d-%d-%d"
 
-func prefixOf(repo wal.Repo) string { return Prefix + string(repo) + "/" }
+// PrefixOf begins the keys of a name's files.
+func PrefixOf(repo wal.Repo) string { return Prefix + string(repo) + "/" }
 
 // keyBefore sorts before the files that have positions after one.
 func keyBefore(repo wal.Repo, after wal.Position) string {
-	return fmt.Sprintf("%s%020d~", prefixOf(repo), after)
+	return fmt.Sprintf("%s%020d~", PrefixOf(repo), after)
 }
 
 func (f file) name() string { return fmt.Sprintf(fileName, f.last, f.first, f.latestMillis, f.written) }
@@ -45,14 +47,58 @@ func fileOf(key string) (f file, ok bool) {
 	return f, err == nil && f.first > 0 && f.name() == name
 }
 
-// IsDamaged reports whether a key is of the trail, and cannot be read with those bytes.
+var errDamaged = errors.New("the file is damaged")
+
+// decode fails with errDamaged unless the bytes are those of the file, or are a newer build's.
+func (f file) decode(ctx context.Context, data []byte) ([]wal.Event, error) {
+	records, err := wal.DecodeEvents(ctx, data)
+	if errors.Is(err, wal.ErrVersion) && wal.HasChecksum(data) {
+		return nil, err
+	} else if errors.Is(err, wal.ErrFormat) {
+		return nil, errDamaged
+	}
+	isForeign := func(e wal.Event) bool { return e.Position < f.first || e.Position > f.last }
+	if err == nil && (slices.ContainsFunc(records, isForeign) || latestMillis(records) != f.latestMillis) {
+		return nil, errDamaged
+	}
+	return records, err
+}
+
+func latestMillis(records []wal.Event) (latest int64) {
+	for _, e := range records {
+		latest = max(latest, e.UnixMillis)
+	}
+	return latest
+}
+
+// IsDamaged reports whether a key is that of a file, and the bytes are not.
 func IsDamaged(ctx context.Context, key string, data []byte) bool {
-	if !strings.HasPrefix(key, Prefix) {
+	f, ok := fileOf(key)
+	if !ok || !strings.HasPrefix(key, Prefix) {
 		return false
 	}
-	_, err := wal.DecodeEvents(ctx, data)
-	return err != nil
+	_, err := f.decode(ctx, data)
+	return errors.Is(err, errDamaged)
 }
+
+// IsSound reports whether a key and bytes are those of one file, which this build can read.
+func IsSound(ctx context.Context, key string, data []byte) bool {
+	f, ok := fileOf(key)
+	_, err := f.decode(ctx, data)
+	return ok && err == nil
+}
+
+// givenUp returns the position after which the log has every event.
+func givenUp(s *wal.State) wal.Position { return max(s.Expired, max(s.Born, 1)-1) }
+
+// A Mark changes whenever a log gives events up. It is zero while the log has all that it ever had.
+type Mark struct {
+	expired, deleted wal.Position
+	recoverable      int
+}
+
+// MarkOf returns a state's.
+func MarkOf(s *wal.State) Mark { return Mark{s.Expired, s.Log.Deleted, len(s.Log.Recoverable)} }
 
 // recordOf leaves out all free text, which may have secrets. It reports false for an event that the trail does not have.
 func recordOf(e wal.Event) (wal.Event, bool) {

@@ -44,7 +44,7 @@ type Repaired struct {
 }
 
 // Repair puts back the files of a repository that the bucket has lost or damaged. It
-// stores only what a confirmed state or a hold names, and only bytes that match its hash.
+// stores only what a confirmed state or a hold names, and only bytes that match its hash. A file of the audit trail must match its own checksum and name.
 func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDir string, progress func(string)) (Repaired, error) {
 	r := &repair{Service: s, from: from, tempDir: tempDir, progress: progress, done: Repaired{Repo: repo}}
 	defer func() {
@@ -52,27 +52,37 @@ func (s *Service) Repair(ctx context.Context, repo wal.Repo, from Source, tempDi
 			progress("This bucket is an unused copy. A lost table of LFS objects or derived file is made again only if you start a server on it, and repair again")
 		}
 	}()
+	err := r.repository(ctx)
+	hasLog := err == nil && len(r.done.Lost) == 0
+	if err = cmp.Or(err, r.copiedTrailFiles(ctx)); err == nil && hasLog {
+		err = r.trailFiles(ctx)
+	}
+	return r.done, err
+}
+
+// repository repairs all but the audit trail.
+func (r *repair) repository(ctx context.Context) error {
 	forks, err := r.pass(ctx)
 	if err != nil || len(r.done.Lost) > 0 {
-		return r.done, err
+		return err
 	}
 	if err := r.pins(ctx); err != nil {
-		return r.done, err
+		return err
 	}
 	if err := r.derivedFiles(ctx); err != nil {
-		return r.done, err
+		return err
 	}
-	users := append([]wal.Repo{repo}, forks...)
+	users := append([]wal.Repo{r.done.Repo}, forks...)
 	undeleted, err := r.undeleted(ctx, users)
 	if err != nil {
-		return r.done, err
+		return err
 	}
 	for _, user := range users {
 		if err := r.checkNoLFSLost(ctx, user, undeleted); err != nil {
-			return r.done, err
+			return err
 		}
 	}
-	return r.done, errors.Join(r.stillUnpinned...)
+	return errors.Join(r.stillUnpinned...)
 }
 
 // pass reads every file but the derived ones, and puts back those that it can. It returns what pinnedFiles does.

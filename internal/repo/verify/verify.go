@@ -36,6 +36,8 @@ type Service struct {
 	MaySweep func(_ context.Context, _ *jobs.Job, key string) (bool, error)
 	// RewritePins is set if the bucket is a copy that is still being kept. A repair then logs nothing, and this mends the pins.
 	RewritePins func(context.Context, []wal.Repo) error
+	// FromOwnCopy says that a repair's source is of the same cluster, so that its listing of the audit trail can be believed.
+	FromOwnCopy bool
 }
 
 func (s *Service) mayLog() bool { return s.RewritePins == nil }
@@ -59,7 +61,7 @@ type Verification struct {
 // must be in the bucket and match its hash. Every stored object must match its
 // id, every graph be true, and every prefix of the packs be closed and obey the order rule. The
 // events must lead to the present refs, and every retained value be stored. Every
-// LFS object must match its name, and a fork must have pinned all that it borrows.
+// LFS object must match its name, and a fork must have pinned all that it borrows. The name's audit trail must be whole.
 func (s *Service) Verify(ctx context.Context, repo wal.Repo, progress func(string)) (v Verification, err error) {
 	// The chunks that it reads, and later its cache of objects, take about this much.
 	if err := cost.Of(ctx).Reserve("verify", verifyReads*bucket.ChunkBytes); err != nil {
@@ -105,8 +107,8 @@ type verifier struct {
 func (v *verifier) verify(ctx context.Context) error {
 	s := v.snap.State
 	v.found = Verification{Repo: v.Repo, Position: s.Position, Oldest: history.OldestReadable(s), Packs: len(s.Packs)}
-	// Pins come last, since a deletion that has lost one may be reported for days, and must hide no other damage.
-	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyRefs, v.verifyPacks, v.verifySegments, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS, v.verifyPins} {
+	// Pins and the trail come last, since a loss there may be reported for days, and must hide no other damage.
+	for _, check := range []func(context.Context) error{v.verifyFiles, v.verifyRefs, v.verifyPacks, v.verifySegments, v.verifyDerived, v.noteDerivedOfDeleted, v.verifyLFS, v.verifyPins, v.verifyTrail} {
 		if err := check(ctx); err != nil {
 			return err
 		}
