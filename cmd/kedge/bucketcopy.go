@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kedge.dev/kedge/internal/bucketcopy"
+	"kedge.dev/kedge/internal/log/wal"
 )
 
 type bucketCopyCommand struct {
@@ -54,7 +55,18 @@ func (c *bucketCopyCommand) Run(ctx context.Context) error {
 	if c.Follow < 0 || c.Keep < 0 {
 		return errors.New("--follow and --keep must not be negative")
 	}
-	return outlastIf(ctx, c.Follow > 0, c.run)
+	return outlastIf(ctx, c.Follow > 0, c.isNew, c.run)
+}
+
+// isNew reports whether the destination answers, and has no repository.
+func (c *bucketCopyCommand) isNew(ctx context.Context) bool {
+	to, err := openBucketAs(ctx, c.To, "copy", c.ToProfile)
+	if err != nil {
+		return false
+	}
+	defer to.Close()
+	indexes, err := to.List(ctx, wal.IndexPrefix, "", 1)
+	return err == nil && len(indexes) == 0
 }
 
 func (c *bucketCopyCommand) run(ctx context.Context) error {
@@ -82,6 +94,7 @@ func (c *bucketCopyCommand) run(ctx context.Context) error {
 		return advise(err)
 	}
 	defer copier.Close()
+	c.Accept = nil // It begins again after a resume, whose losses nobody has accepted yet.
 	err = c.copy(ctx, copier)
 	return advise(cmp.Or(err, copier.Save(context.WithoutCancel(ctx))))
 }

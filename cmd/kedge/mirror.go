@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -102,7 +103,17 @@ func (c *mirrorCommand) Validate() error {
 
 func (c *mirrorCommand) Run(ctx context.Context) error {
 	firstSeen := new(admin.Sighting)
-	return outlastIf(ctx, c.Follow > 0, func(ctx context.Context) error { return c.run(ctx, firstSeen) })
+	return outlastIf(ctx, c.Follow > 0, c.isNew, func(ctx context.Context) error { return c.run(ctx, firstSeen) })
+}
+
+// isNew reports whether Kedge answers, and has no repository for the mirror to go on with.
+func (c *mirrorCommand) isNew(ctx context.Context) bool {
+	err := c.with(ctx, func(r *admin.Remote) error {
+		_, err := r.Describe(ctx, c.Repo)
+		return err
+	})
+	refusal, isRefused := errors.AsType[*api.Error](err)
+	return !strings.HasSuffix(c.Repo, "*") && isRefused && refusal.Status == http.StatusNotFound
 }
 
 func (c *mirrorCommand) run(ctx context.Context, firstSeen *admin.Sighting) error {
@@ -202,18 +213,6 @@ func (c *mirrorCommand) show(done admin.Mirrored, first bool) (err error) {
 		return errors.Join(lfsLeftOut{done.LFSMissing, string(done.Repo) + " lacks them, or the other host does not speak Git LFS"}, err)
 	}
 	return lfsLeftOut{done.LFSMissing, "the source of " + string(done.Repo) + " lacks them"}
-}
-
-// outlastIf lets a command that is to keep running begin in an outage, as when it starts together with the servers.
-func outlastIf(ctx context.Context, follows bool, run func(context.Context) error) error {
-	if !follows {
-		return run(ctx)
-	}
-	err := admin.Outlast(ctx, progress, func() error { return run(ctx) })
-	if ctx.Err() != nil {
-		return nil
-	}
-	return err
 }
 
 // repeat makes one round, or with --follow more. A failure of the first ends it, since the arguments may be wrong.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -85,6 +86,18 @@ var hostDown = regexp.MustCompile(`returned error: (5\d\d|429)|Failed to connect
 func isHostDown(err error) bool {
 	failure, ok := errors.AsType[*gitError](err)
 	return ok && hostDown.MatchString(failure.said)
+}
+
+// noConnection matches what Git says if nothing listens at an address, or a name is unknown.
+var noConnection = regexp.MustCompile(`Failed to connect|Could not resolve host`)
+
+// IsUnreached reports whether an error says that no connection could be made.
+func IsUnreached(err error) bool {
+	if failure, ok := errors.AsType[*gitError](err); ok {
+		return noConnection.MatchString(failure.said)
+	}
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
 }
 
 // Outlast repeats a read, or other work that is safe to repeat, through outages and refusals for a rate, until ctx ends.

@@ -89,10 +89,32 @@ func (f *file) matches(data []byte) bool {
 
 // copyFile writes nothing unless the bytes match the links.
 func (c *Copier) copyFile(ctx context.Context, f *file) error {
-	if f.size > windowBytes && f.links[0].Size == f.size {
-		return c.stream(ctx, f.links[0])
+	return c.vouching(ctx, f.key, f.size, func() error {
+		if f.size > windowBytes && f.links[0].Size == f.size {
+			return c.stream(ctx, f.links[0])
+		}
+		return c.copyWhole(ctx, f, f.matches)
+	})
+}
+
+// vouching tells the audit of the versions that a checked copying has made equal. Under SSE-KMS, or with parts of another size, equal files
+// have unequal versions, and it would read both again. For a small file that costs no more than these two listings.
+func (c *Copier) vouching(ctx context.Context, key string, size int64, write func() error) error {
+	if size <= requestBytes || c.takesBack {
+		return write()
 	}
-	return c.copyWhole(ctx, f, f.matches)
+	from, err := c.From.List(ctx, key, "", 1)
+	if err == nil {
+		err = write()
+	}
+	if err != nil {
+		return err
+	}
+	to, err := c.To.List(ctx, key, "", 1)
+	if both := merge(from, to); len(both) == 1 && both[0].key == key && both[0].from.Size == both[0].to.Size && both[0].from.Version != both[0].to.Version {
+		c.audited.add(both[0])
+	}
+	return err
 }
 
 func (c *Copier) copyWhole(ctx context.Context, f *file, isRight func([]byte) bool) error {
@@ -138,14 +160,16 @@ func (c *Copier) copyLFSObject(ctx context.Context, k wal.LFSKey) error {
 	if err != nil {
 		return ofSource(key, err)
 	}
-	if found[0].Size <= windowBytes {
-		return c.copyWhole(ctx, &file{key: key, size: found[0].Size}, func(data []byte) bool { return fmt.Sprintf("%x", sha256.Sum256(data)) == k.OID })
-	}
-	link, err := c.linkTo(ctx, c.From, found[0], k.OID)
-	if err != nil {
-		return ofSource(key, err)
-	}
-	return c.stream(ctx, link)
+	return c.vouching(ctx, key, found[0].Size, func() error {
+		if found[0].Size <= windowBytes {
+			return c.copyWhole(ctx, &file{key: key, size: found[0].Size}, func(data []byte) bool { return fmt.Sprintf("%x", sha256.Sum256(data)) == k.OID })
+		}
+		link, err := c.linkTo(ctx, c.From, found[0], k.OID)
+		if err != nil {
+			return ofSource(key, err)
+		}
+		return c.stream(ctx, link)
+	})
 }
 
 // linkTo fails with [bucket.ErrMismatch] unless an object of the source has a hash.

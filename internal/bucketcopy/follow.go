@@ -16,6 +16,7 @@ import (
 const maxWatched = 64
 
 // Follow makes a pass, and another each gap after the last, until ctx ends or one fails with [ErrRefused].
+// It also ends with [bucket.ErrOtherStore], as after a resume of the source, since only a new [Open] can judge another id.
 // A pass can take minutes, so busy repositories do not wait for the next, and pruning and long audits run beside them.
 func (c *Copier) Follow(ctx context.Context, gap time.Duration, done func(Report, error)) error {
 	var (
@@ -47,7 +48,7 @@ func (c *Copier) Follow(ctx context.Context, gap time.Duration, done func(Report
 		report, err := (&pass{Copier: c, copied: watch, patience: gap}).run(ctx)
 		if ctx.Err() != nil {
 			return nil
-		} else if errors.Is(err, ErrRefused) {
+		} else if errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrOtherStore) {
 			return err
 		}
 		pruner.TryGo(func() error {
