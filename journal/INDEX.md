@@ -244,6 +244,7 @@
 1. [An overload cuts off pushes that are already logged](bugs/open/overload-cuts-off-logged-pushes.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [When part of the store is full, no push is refused](bugs/open/part-of-the-store-is-full.md)
+1. [A pass of the copy misses bytes that changed under the same ETag](bugs/open/pass-trusts-an-etag.md)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
@@ -840,6 +841,7 @@
 1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
 1. [The console hid things that a reviewer needs](bugs/fixed/console-hides-what-a-reviewer-needs.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
+1. [A running copier stood still after a resume](bugs/fixed/copier-stands-still-after-a-resume.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)
 1. [The copier ignored the region of the copy's profile](bugs/fixed/copy-ignores-profiles-region.md)
 1. [A copy of a copy says that it has lost an index which it never had](bugs/fixed/copy-of-a-copy-loses-an-index.md)
@@ -879,6 +881,7 @@
 1. [A second `--finish` reported success for refs that were never copied](bugs/fixed/finish-with-other-patterns.md)
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
 1. [One flipped bit in the format level stopped the whole backup](bugs/fixed/flipped-level-stops-the-copy.md)
+1. [A new copy or mirror waited for a mistyped host for ever](bugs/fixed/follow-waits-for-a-mistyped-host.md)
 1. [A following mirror exited if its source restarted in the first pass](bugs/fixed/follower-exits-when-its-source-restarts.md)
 1. [A mirror suspended an owner that had finished moving](bugs/fixed/follower-suspends-an-owner-that-has-moved.md)
 1. [An idle fork was merged for ever](bugs/fixed/fork-merges-for-ever.md)
@@ -911,6 +914,7 @@
 1. [A refusal or a skip began a log, past every limit](bugs/fixed/keyed-refusals-pass-limits.md)
 1. [One kill doubled a fork's lifetime](bugs/fixed/kill-doubles-fork-lifetime.md)
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/fixed/killed-root-leaves-a-folder.md)
+1. [Under SSE-KMS a backup read everything three times](bugs/fixed/kms-backup-reads-all-thrice.md)
 1. [The manifest for Kubernetes could not start on IPv6](bugs/fixed/kubernetes-manifest-fails-on-ipv6.md)
 1. [`kedge landing add --follow` failed when its server restarted](bugs/fixed/landing-follow-fails-in-a-restart.md)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/fixed/landing-outlives-its-lifetime.md) (the contract)
