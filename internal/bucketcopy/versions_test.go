@@ -101,7 +101,8 @@ func TestFollowEndsOnceItsSourceHasBeenResumed(t *testing.T) {
 	passes := 0
 	err := open(t, from, to).Follow(ctx, time.Millisecond, func(bucketcopy.Report, error) {
 		write(from, cluster.IDKey, fence.ID{Cluster: "source", Resumed: 1}.String())
-		if passes++; passes > 3 {
+		passes++
+		if passes > 3 {
 			stop()
 		}
 	})

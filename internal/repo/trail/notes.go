@@ -14,7 +14,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// NotePrefix, in place of [Prefix], makes a file's note: an empty key which says that the file should be there. From format
+// NotePrefix takes the place of [Prefix] in a file's note: an empty key which says that the file should be there. From format
 // level 10 on, it is written after the file and deleted before it. So a note without its file shows a loss.
 const NotePrefix = "trail/"
 
