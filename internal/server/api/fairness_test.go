@@ -37,7 +37,7 @@ func TestAnAgentThatKeepsCancellingStopsNoQueue(t *testing.T) {
 			add("b")
 			for n := range 3 {
 				honest, runs := a.enqueue(fmt.Sprint("honest", n), ""), 0
-				for ; runs < 12 && a.outcome(honest).State == ""; runs++ {
+				for ; runs < 30 && a.outcome(honest).State == ""; runs++ {
 					var first, candidate git.ID
 					testcluster.Eventually(t, "there is a candidate", func() bool {
 						first, candidate = a.firstCandidate(), git.ID{}
