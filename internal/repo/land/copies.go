@@ -18,7 +18,7 @@ import (
 const (
 	// maxCopies bounds the commits that a line remembers under one likeness.
 	maxCopies = 8
-	// A copy is made after its source. maxSkewSeconds allows for the clock of whoever made that.
+	// A copy is made after its source. One that seems over maxSkewSeconds older may be of an earlier version, or a clock is wrong.
 	maxSkewSeconds = 60
 )
 
@@ -42,26 +42,45 @@ func likenessesOf(c git.Commit) []likeness {
 	return []likeness{likenessOf(c.Author, c.Message), likenessOf(c.Author, nil)}
 }
 
-// copyOf returns the commit by which the branch has all of a source that no row tells of, or zero.
+// copyOf is [stack.landedAs] for the landings that no row tells of.
 func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
-	squashed, err := k.findCopy(d, p, p.own[0], func() (commitAt, error) { return k.base(d, p.bases) })
-	if !squashed.IsZero() || err != nil || len(p.own) == 1 || len(p.own) > maxRebasedCommits {
-		return squashed, err
-	}
+	base := once(func() (*commitAt, error) {
+		c, err := k.base(d, p.bases)
+		if err != nil {
+			return nil, err
+		}
+		return &c, nil
+	})
+	// Someone may have rebased the last commit alone, so its copy counts only beside those of the others.
 	var last git.ID
-	for _, c := range slices.Backward(p.own) {
-		if len(c.Parents) != 1 {
-			return git.ID{}, nil
+	for i, c := range p.own {
+		found, err := k.findCopy(d, p, c, base)
+		isWhole := !found.IsZero()
+		if err == nil && !isWhole && len(c.Parents) == 1 && i < len(p.own)-1 {
+			found, err = k.findCopy(d, p, c, func() (*commitAt, error) {
+				parent, err := d.commit(c.Parents[0])
+				return &parent, err
+			})
 		}
-		if last, err = k.findCopy(d, p, c, func() (commitAt, error) { return d.commit(c.Parents[0]) }); last.IsZero() || err != nil {
+		switch {
+		case err != nil:
 			return git.ID{}, err
+		case i == 0:
+			last = found
+		case found.IsZero():
+			last = git.ID{}
+		case last.IsZero():
+			return git.ID{}, k.errBuildsOn(c.id, found)
+		}
+		if isWhole {
+			return last, nil
 		}
 	}
-	return last, nil
+	return git.ID{}, nil
 }
 
 // findCopy returns the branch's commit that has made the changes from a base to one of a source's commits, or zero.
-func (k *stack) findCopy(d *draft, p parting, c commitAt, base func() (commitAt, error)) (git.ID, error) {
+func (k *stack) findCopy(d *draft, p parting, c commitAt, base func() (*commitAt, error)) (git.ID, error) {
 	line, err := k.line()
 	if err != nil {
 		return git.ID{}, err
@@ -78,16 +97,18 @@ func (k *stack) findCopy(d *draft, p parting, c commitAt, base func() (commitAt,
 		} else if !has {
 			continue
 		}
-		if is, err := k.isCopy(d, id, c, base); is || err != nil {
-			return id, err
+		if is, err := k.isCopy(d, id, c, base); err != nil {
+			return git.ID{}, err
+		} else if is {
+			return id, nil
 		}
 	}
 	return git.ID{}, nil
 }
 
-func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (commitAt, error)) (bool, error) {
+func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, error)) (bool, error) {
 	made, err := d.commit(id)
-	if err != nil || !bytes.Equal(made.Author, c.Author) || c.Committer.Time()-maxSkewSeconds > made.Committer.Time() {
+	if err != nil || !bytes.Equal(made.Author, c.Author) {
 		return false, err
 	}
 	from, err := base()
@@ -101,10 +122,14 @@ func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (commitAt, e
 		return false, err
 	}
 	// An empty commit is the copy of an empty one alone.
-	if made.Tree == parent.Tree {
-		return from.Tree == c.Tree && bytes.Equal(made.Message, c.Message), nil
+	is := from.Tree == c.Tree && bytes.Equal(made.Message, c.Message)
+	if made.Tree != parent.Tree {
+		is, err = k.mergesTo(d, made.Tree, from.Tree, parent.Tree, c.Tree)
 	}
-	return k.mergesTo(d, made.Tree, from.Tree, parent.Tree, c.Tree)
+	if is && c.Committer.Time()-maxSkewSeconds > made.Committer.Time() {
+		return false, unlandable("%s, or a commit from which it was amended, has already landed as %s; to land it again, commit it with --reset-author", c.id, id)
+	}
+	return is, err
 }
 
 func (k *stack) mergesTo(d *draft, want, base, ours, theirs git.ID) (bool, error) {

@@ -81,8 +81,7 @@ func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
 		case i == 0:
 			return next, nil
 		default:
-			return git.ID{}, unlandable("the source builds on %s, which has already landed as %s; fetch %s, and merge that into the source or run: git rebase --onto %s %[1]s",
-				id, next, shortName(k.branch), k.tip.id)
+			return git.ID{}, k.errBuildsOn(id, next)
 		}
 	}
 	if !isWhole {
@@ -93,6 +92,11 @@ func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
 		return git.ID{}, nil
 	}
 	return k.copyOf(d, p)
+}
+
+func (k *stack) errBuildsOn(id, landedAs git.ID) error {
+	return unlandable("the source builds on %s, which has already landed as %s; fetch %s, and merge that into the source or run: git rebase --onto %s %[1]s",
+		id, landedAs, shortName(k.branch), k.tip.id)
 }
 
 // firstAlone returns the first of some commits that the branch has and the source has not, or zero. It notes each answer in known.

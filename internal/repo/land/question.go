@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -23,16 +25,19 @@ const (
 
 // answerQuestion answers a push that asks about an earlier one. If it does not ask, it is a request.
 func (l *Lander) answerQuestion(ctx context.Context, s *replica.Snapshot, o *order, r Request) (_ Result, asks bool, _ error) {
-	if !r.Waits || r.DryRun || r.PushedTo == "" {
+	if !r.Waits || r.PushedTo == "" {
 		return Result{}, false, nil
 	}
 	source := wal.KeptRef(r.Branch, r.Source, r.Grant.Holder())
 	w, errWait := s.Waits().Get(source)
 	end, errEnd := s.Waits().EndOf(source)
+	if errWait == nil && errEnd == nil && w.Position == 0 && end.Position == 0 {
+		end, errEnd = unrecordedEnd(ctx, s, source, r)
+	}
 	switch err := cmp.Or(errWait, errEnd); {
 	case err != nil:
 		return Result{}, false, err
-	case cmp.Or(w.Position, end.Position, r.Again) == r.Again:
+	case cmp.Or(w.Position, end.Position, r.Again) == r.Again, w.Position != 0 && r.DryRun:
 		return Result{}, false, nil
 	case w.Position != 0:
 		var stored storedOrder
@@ -46,6 +51,26 @@ func (l *Lander) answerQuestion(ctx context.Context, s *replica.Snapshot, o *ord
 	}
 	noChange, err := k.tellOf(end, o)
 	return Result{Position: s.Position, NoChange: noChange}, true, err
+}
+
+// unrecordedEnd looks in the events for an end from below format 10. It does so only for a commit that has passed its checks,
+// and so would land unseen. A first push has not, and is spared the search.
+func unrecordedEnd(ctx context.Context, s *replica.Snapshot, source string, r Request) (wal.WaitEnd, error) {
+	if code, _, err := s.Checks().Judge(r.Branch, r.Source); err != nil || code != wal.Accepted || s.Gate.WaitCounts.Marker == "" {
+		return wal.WaitEnd{}, err
+	}
+	q := history.Query{After: history.Oldest(s.State), Through: s.Position, Refs: history.NamesIn(history.Exactly(source)), Backward: true}
+	for e, err := range history.Select(ctx, s.State, s.ReadFile, q) {
+		if err := cmp.Or(err, cost.Check(ctx)); err != nil {
+			return wal.WaitEnd{}, err
+		}
+		for _, w := range slices.Backward(e.Waits) {
+			if w.Source == source && (w.Reason != "" || !w.New.IsZero()) {
+				return wal.WaitEnd{Position: w.Position, New: w.New, Reason: w.Reason}, nil
+			}
+		}
+	}
+	return wal.WaitEnd{}, nil
 }
 
 // orderIn returns a push's options, sorted, but for those that only have it wait.

@@ -300,7 +300,11 @@ func (k *stack) make(d *draft, o *order) (_ outcome, err error) {
 		r.Reason = "the source does not descend from the branch, so it is not a fast-forward"
 		return outcome{}, r
 	case o.Strategy == Rebase:
-		return k.rebase(d, o.Change, p.own)
+		result, err := k.rebase(d, o.Change, p.own)
+		if err == nil && result.noChange == nil && !o.Landing.Undoes.IsZero() {
+			err = k.checkNotStale(d, p.own[0])
+		}
+		return result, err
 	}
 	return k.mergeOrSquash(d, o, p)
 }

@@ -141,7 +141,7 @@ func TestAQuestionTellsHowAWaitHasEndedAndBeginsNothing(t *testing.T) {
 			g.collect(web)
 			loseEverything(g.c)
 			again := fmt.Sprint("wait-again=", w.Position)
-			for _, options := range [][]string{{"wait"}, {"wait", "strategy=squash"}, {"wait-again=1"}} {
+			for _, options := range [][]string{{"wait"}, {"wait", "strategy=squash"}, {"wait-again=1"}, {"wait", "dry-run"}} {
 				said := g.push(change, options...)
 				for _, part := range []string{c.want, "add -o " + again, "status 1"} {
 					contains(g.T, said, part)

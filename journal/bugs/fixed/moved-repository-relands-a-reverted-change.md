@@ -1,0 +1,10 @@
+# After a move, a source with one more commit brought a reverted change back
+
+2027-01-10. **Fixed.** Class: wrong answer.
+
+- **Found by:** An independent check.
+- **Showed:** A change was squashed and reverted, and the repository was exported and imported. Its agent added a commit, and all of it landed. So did a plain repeat, if the agent's clock was two minutes fast.
+- **Cause:** Only a copy of the whole source was looked for, and one that seemed older than its source was passed over.
+- **Fix:** A copy of an earlier commit gets the refusal that its row would. A source that is dated after its copy may have been amended, so it is refused.
+- **Cost:** To land such an amended commit again takes `--reset-author`.
+- **Test:** `TestLandingIsKnownByItsCommitsWhereNoRecordIs` in `lab/e2e`.
