@@ -258,6 +258,7 @@
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
 1. [An undelete takes over a minute to be refused while the store holds its swaps](bugs/open/undelete-outlasts-an-outage.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
+1. [A change can be dropped for failing beside one that can no longer land](bugs/open/withdrawn-fork-change-gets-another-dropped.md)
 
 #### Test
 
@@ -429,6 +430,7 @@
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
 1. [A push that was applied was told that it had lost a race](bugs/fixed/applied-push-called-overtaken.md)
 1. [A change that had applied was called refused](bugs/fixed/applied-undelete-is-called-damaged.md)
+1. [Asking landed a change that was cancelled below level 10](bugs/fixed/asking-after-the-upgrade-lands-a-cancelled-change.md)
 1. [Asking about a cancelled change landed it](bugs/fixed/asking-lands-a-cancelled-change.md)
 1. [A squash that changed nothing was "not yet landed" for ever](bugs/fixed/asking-never-says-landed.md)
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
@@ -461,6 +463,7 @@
 1. [A command could deny a change that had been made](bugs/fixed/denied-though-made.md)
 1. [A draining server refused right pushes as late copies](bugs/fixed/drain-loses-position.md)
 1. [A revocation does not count a draining server that is cut off](bugs/fixed/draining-server-not-counted.md)
+1. [A dry run said that a dropped change would wait](bugs/fixed/dry-run-passes-a-dropped-change.md)
 1. [A dry run passed where the landing was refused](bugs/fixed/dry-run-passes-a-queue.md)
 1. [A new log began over the lost index of an erased repository](bugs/fixed/erased-repository-loses-its-index.md)
 1. [An error was sent with the status of a success](bugs/fixed/error-is-sent-as-a-success.md)
@@ -518,6 +521,7 @@
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/fixed/mirror-push-of-a-new-ref-lands.md) (the contract)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
 1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)
+1. [After a move, a source with one more commit brought a reverted change back](bugs/fixed/moved-repository-relands-a-reverted-change.md)
 1. [A state's needs left out the tables of an erased fork](bugs/fixed/needs-omit-an-erased-forks-tables.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
 1. [A server that lacked a new secret dropped the waiting landings of its tokens](bugs/fixed/new-secrets-landing-dropped.md)
@@ -595,6 +599,7 @@
 1. [The start of a record of the commit graph passed for all of it](bugs/fixed/shorter-record-of-another-layer.md)
 1. [Collection broke a clone that outlasted the retention window](bugs/fixed/slow-clone-collected.md)
 1. [`kedge clone --sparse` left out a folder that Git checks out in another case](bugs/fixed/sparse-clone-ignores-ignorecase.md)
+1. [A waiting revert outlived a revert that Git had made](bugs/fixed/stale-revert-outlives-a-revert-made-with-git.md)
 1. [A waiting revert took out a change that had been brought back](bugs/fixed/stale-revert-undoes-a-reapplied-change.md)
 1. [A retry whose body stalled made the clients call a commit refused](bugs/fixed/stalled-retry-called-refused.md)
 1. [A token's view that ended in a star showed only the default branch](bugs/fixed/star-in-a-tokens-view.md)
