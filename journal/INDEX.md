@@ -200,6 +200,10 @@
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
 1. [Where no row tells of a landing, some repeats are still not known](bugs/open/unrecorded-landing-with-its-own-people.md)
 
+#### Security
+
+1. [An LFS upload that was meant for a deleted repository can still be shown to its successor](bugs/open/stale-lfs-upload-passes-for-a-repair.md)
+
 #### Crash or hang
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
