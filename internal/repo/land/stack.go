@@ -301,7 +301,7 @@ func (k *stack) make(d *draft, o *order) (_ outcome, err error) {
 		return outcome{}, r
 	case o.Strategy == Rebase:
 		result, err := k.rebase(d, o.Change, p.own)
-		if err == nil && result.noChange == nil && !o.Landing.Undoes.IsZero() {
+		if err == nil && result.noChange == nil && o.isRevert(p) {
 			err = k.checkNotStale(d, p.own[0])
 		}
 		return result, err

@@ -3,6 +3,7 @@ package land
 import (
 	"bytes"
 	"cmp"
+	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
@@ -10,6 +11,12 @@ import (
 
 // maxInspected bounds the branch's latest commits whose files a revert looks at, whatever their messages say.
 const maxInspected = 1000
+
+// isRevert goes by the option, which a revert has at every format level.
+func (o *order) isRevert(p parting) bool {
+	options := o.Landing.Options
+	return len(p.own) == 1 && len(options) > 0 && strings.HasPrefix(options[len(options)-1], revertOption)
+}
 
 // checkNotStale refuses a revert, which would change the branch, if its change has been taken out since it was made. It has then
 // been brought back. The log ends such a revert only for another of the very same commits, and not for one that Git has made.

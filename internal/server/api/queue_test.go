@@ -127,6 +127,13 @@ func TestLandingsByGitFromAForkAndOfRevertsCanWait(t *testing.T) {
 			bob := admins[1].with(c.Mint(grant))
 
 			const fromFork = `, "source_repo": "ann/web", "idempotency_key": "k"`
+			const byName = `, "source_repo": "ann/web", "idempotency_key": "named"`
+			named := ann.enqueue("main", byName)
+			equal(t, "a key's repeat, by the branch's name", ann.enqueue("main", byName), named)
+			bobsNamed := bob.enqueue("main", byName)
+			equal(t, "two holders' landings of one branch", len(a.waits()), 2)
+			bob.fails("forbidden", "DELETE "+web+"/merges/"+named.Source, "")
+			bob.ok("DELETE "+web+"/merges/"+bobsNamed.Source, "")
 			forked := ann.enqueue(inFork, fromFork)
 			equal(t, "a key's repeat", ann.enqueue(inFork, fromFork), forked)
 			bobs := bob.enqueue(inFork, fromFork)
