@@ -120,3 +120,22 @@ func TestSecondRestoreOfARefKeepsThePushesSince(t *testing.T) {
 	w.run("repo", "restore", "acme/web", "main", "--at", "3")
 	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.backup))
 }
+
+func TestSecondRestoreOfABackupKeepsANewDefaultBranch(t *testing.T) {
+	s := newRestoreScene(t)
+	s.backup = t.TempDir()
+	w, command := viaServer(t, s.c), []string{"import", "--replace", "acme/web", s.backup}
+	s.work.Git("push", s.remote, "main:stable")
+	w.run("export", "acme/web", s.backup)
+	s.push()
+	w.run(command...)
+	w.run("repo", "set", "acme/web", "default_branch=stable")
+	w.fails("was restored at position", command...)
+	if got := w.defaultBranch("acme/web"); got != "refs/heads/stable" {
+		t.Errorf("after the repeat the default branch is %s; want stable", got)
+	}
+	w.run(replacing(t, s.c, s.backup)...)
+	if got := w.defaultBranch("acme/web"); got != "refs/heads/main" {
+		t.Errorf("after a restore that was meant the default branch is %s; want main", got)
+	}
+}

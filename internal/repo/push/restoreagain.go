@@ -23,6 +23,9 @@ func (r *restorer) checkIsNoRepeat(s *wal.State, wanted *refs.Map) error {
 	if r.Ticket == "" || s.Restores.Backup != r.backup || s.Restores.Made == r.Again {
 		return nil
 	}
+	if r.DefaultBranch != "" && r.DefaultBranch != s.DefaultBranch {
+		return RestoredBefore{s.Restores.Made}
+	}
 	for _, err := range wal.Differences(s.Refs, wanted) {
 		if err != nil {
 			return err
