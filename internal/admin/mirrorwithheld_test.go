@@ -123,3 +123,37 @@ func TestWithheldValuesOutlastAnUndeleteAndACopyButNoPurge(t *testing.T) {
 	w.collect("acme/web")
 	check("once they are forgotten", 0, 0, 0)
 }
+
+func TestOnlyAnAdministratorBuildsOnAWithheldCommit(t *testing.T) {
+	for name, call := range map[string]struct {
+		path, body string
+		want       int
+	}{
+		"merge":  {"merges", `{"source": %q, "target": "main"}`, http.StatusCreated},
+		"squash": {"merges", `{"source": %q, "target": "main", "strategy": "squash"}`, http.StatusCreated},
+		"branch": {"commits", `{"base": %q, "branch": "new", "message": "m", "files": [{"path": "f", "content": "x"}]}`, http.StatusCreated},
+		"edit":   {"commits", `{"base": %q, "branch": "main", "message": "m", "files": [{"path": "f", "content": "x"}]}`, http.StatusCreated},
+		"revert": {"reverts", `{"commit": %q, "target": "main"}`, http.StatusUnprocessableEntity},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, work := forgetful(t)
+			old, commit := w.dropBranch(work)
+			w.run("mirror", "acme/web", old.url, "--finish")
+			w.collect("acme/web")
+			if name == "edit" { // The commit is then made as a landing.
+				w.run("repo", "set", "acme/web", `protections=[{"pattern": "main", "landings_only": true}]`)
+			}
+			send := func(token string) (int, string) {
+				return w.c.Servers[0].Do(http.MethodPost, "/api/v1/repos/acme/web/"+call.path, token, strings.NewReader(fmt.Sprintf(call.body, commit)))
+			}
+			if status, answer := send(w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Write})); status != http.StatusNotFound {
+				t.Errorf("a writer gets %d %s; want 404", status, answer)
+			}
+			if status, answer := send(w.c.Token); status != call.want {
+				t.Errorf("an administrator gets %d %s; want %d", status, answer, call.want)
+			}
+			w.collect("acme/web")
+			w.run("verify", "acme/web")
+		})
+	}
+}

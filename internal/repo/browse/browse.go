@@ -131,6 +131,15 @@ func (r *Repository) Objects() *pack.Set {
 	return r.objects
 }
 
+// IsWithheld reports whether an object that has been resolved is only among those that a mirror has dropped. A landing does not read those.
+func (r *Repository) IsWithheld(id git.ID) (bool, error) {
+	if !r.readsWithheld {
+		return false, nil
+	}
+	_, isListed, err := r.Now.Objects(r.ctx).Find(id)
+	return !isListed && err == nil, err
+}
+
 // keep is called for an item of a page, with the length of its names and text.
 func (r *Repository) keep(textBytes int) error {
 	before := r.keptBytes

@@ -216,8 +216,14 @@ func (n NewCommit) checkBase(r *browse.Repository, parent browse.Commit, edits [
 	if err != nil {
 		return git.ID{}, err
 	}
+	isWithheld, err := r.IsWithheld(base.ID)
+	if err != nil {
+		return git.ID{}, err
+	}
 	paths, err := compose.Conflicts(r.Objects(), base.Tree, parent.Tree, edits)
-	if err != nil || len(paths) == 0 {
+	if isWithheld && len(paths) == 0 {
+		return parent.Tree, err // The edited paths are the same there.
+	} else if err != nil || len(paths) == 0 {
 		return base.Tree, err
 	}
 	e := problem(http.StatusConflict, "%d of the edited paths changed between the base %s and the branch's %s, first %.200q",

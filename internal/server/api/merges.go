@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -109,8 +110,8 @@ func createMerge(x *exchange) error {
 			return err
 		}
 		landing.Source = commit.ID
-		if source != x.caller {
-			landing.From = r.Objects()
+		if landing.From, err = objectsToBring(r, commit.ID, source != x.caller); err != nil {
+			return err
 		}
 		result, err = x.caller.Land(x.ctx, landing)
 		return err
@@ -145,6 +146,14 @@ func createMerge(x *exchange) error {
 		return x.replyWaiting(landing, receipt, noChangeOf(receipt.NoChange))
 	}
 	return x.reply(http.StatusCreated, Committed{receipt.Verdict.Position, request.Target, receipt.New, noChangeOf(receipt.NoChange)})
+}
+
+// objectsToBring returns nil if the target's list of packs has the source.
+func objectsToBring(r *browse.Repository, source git.ID, isFork bool) (*pack.Set, error) {
+	if isWithheld, err := r.IsWithheld(source); err != nil || (!isFork && !isWithheld) {
+		return nil, err
+	}
+	return r.Objects(), nil
 }
 
 // fromFork adapts landFrom to a source in another log.
