@@ -80,7 +80,7 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 	c.checksums.path = filepath.Join(folder.filesDir, checksumsFile)
 	c.checksums.slots = uint64(min(limitBytes/bytesPerSlot+1, maxSlots))
 	c.limitBytes, c.limitFiles = limitBytes, maxOpenFiles
-	c.temp = scratch.Watch(folder.tempDir, c.fit)
+	c.temp = scratch.Watch(folder.tempDir, c.fit, c.probe.isStalled)
 	for _, l := range found {
 		c.disk.add(l.usedBytes)
 	}
@@ -113,7 +113,9 @@ func (c *Cache) Close() error {
 // TempDir returns a folder for scratch files, which Open empties. Call it for each
 // use: it restores a folder that was wiped.
 func (c *Cache) TempDir() string {
-	_ = c.folder.prepare() // The caller meets the same error on creating a file.
+	if !c.probe.isStalled() {
+		_ = c.folder.prepare() // The caller meets the same error on creating a file.
+	}
 	return c.folder.tempDir
 }
 

@@ -44,11 +44,20 @@ func (p *probe) test(try func() error) error {
 		}
 		p.mu.Lock()
 	}
-	if p.running != nil && time.Since(p.begun) >= stallTime {
+	if p.isStalledLocked() {
 		return ErrStalled
 	}
 	return p.err
 }
+
+// isStalled begins no test, and waits for none.
+func (p *probe) isStalled() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.isStalledLocked()
+}
+
+func (p *probe) isStalledLocked() bool { return p.running != nil && time.Since(p.begun) >= stallTime }
 
 func (p *probe) run(try func() error) {
 	err := try()

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 func TestProbeReportsAStalledDiskWithoutWaitingForIt(t *testing.T) {
@@ -29,5 +31,29 @@ func TestProbeReportsAStalledDiskWithoutWaitingForIt(t *testing.T) {
 		if err := p.test(try); err != nil {
 			t.Errorf("a disk that works again gives %v", err)
 		}
+	})
+}
+
+func TestNoScratchFileIsMadeOnAStalledDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, thawed := open(t, t.TempDir(), 0), make(chan struct{})
+		write := func(size int) error {
+			space := scratch.NewSpaceFor(t.Context(), c.TempDir, 1<<30)
+			defer space.Close()
+			_, err := space.Spool().Write(make([]byte, size))
+			return err
+		}
+		must(t, c.probe.test(func() error {
+			<-thawed
+			return nil
+		}))
+		must(t, write(2*scratch.HeapBytes))
+		time.Sleep(stallTime)
+		if small, large := write(100), write(2*scratch.HeapBytes); small != nil || !errors.Is(large, scratch.ErrStalled) {
+			t.Errorf("a small spool gets %v, and a large one %v; want only that refused", small, large)
+		}
+		close(thawed)
+		synctest.Wait()
+		must(t, write(2*scratch.HeapBytes))
 	})
 }

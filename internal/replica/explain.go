@@ -39,6 +39,8 @@ func Explain(err error) string {
 		return "the repository's stored data is damaged; the server's log says where"
 	case errors.Is(err, scratch.ErrDamaged):
 		return scratch.ErrDamaged.Error() + ", so nothing was stored; try again"
+	case errors.Is(err, scratch.ErrStalled):
+		return scratch.ErrStalled.Error() + ", so nothing was stored; try again later or on another server"
 	case errors.Is(err, cost.ErrDiskFull):
 		return cost.ErrDiskFull.Error()
 	case errors.Is(err, cache.ErrFull), errors.Is(err, ErrNoRoom):

@@ -222,6 +222,8 @@ func (r *Result) buildOnce(ctx context.Context, o Options) (changed bool, err er
 			err = refuse("the pack needs over %s of working space; "+InParts, inUnits(o.Limits.scratchBytes()))
 		} else if errors.Is(err, cost.ErrDiskFull) {
 			err = cost.ErrDiskFull // It is no fault of the pack, whatever wrapped it.
+		} else if errors.Is(err, scratch.ErrStalled) {
+			err = scratch.ErrStalled
 		}
 		return false, err
 	}

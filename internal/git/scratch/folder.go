@@ -7,18 +7,19 @@ import (
 
 // A Folder counts the temporary files in a directory, for whoever shares its disk with them.
 type Folder struct {
-	dir      string
-	makeRoom func()
-	bytes    atomic.Int64
+	dir       string
+	makeRoom  func()
+	isStalled func() bool
+	bytes     atomic.Int64
 }
 
 // folders has each Folder by its directory.
 var folders sync.Map
 
 // Watch returns the Folder of a directory, which the caller must Close. MakeRoom is called before
-// each write to a file there, when [Folder.Bytes] counts that write already.
-func Watch(dir string, makeRoom func()) *Folder {
-	f := &Folder{dir: dir, makeRoom: makeRoom}
+// each write to a file there, when [Folder.Bytes] counts that write already. No file is made there while isStalled.
+func Watch(dir string, makeRoom func(), isStalled func() bool) *Folder {
+	f := &Folder{dir: dir, makeRoom: makeRoom, isStalled: isStalled}
 	folders.Store(dir, f)
 	return f
 }

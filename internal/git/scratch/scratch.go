@@ -46,6 +46,8 @@ var (
 	ErrLimit = errors.New("scratch space limit reached")
 	// ErrDamaged means that the disk did not give back what it was given.
 	ErrDamaged = errors.New("this server's disk damaged a temporary file")
+	// ErrStalled means that no file was made, since the disk would not have answered.
+	ErrStalled = errors.New("this server's disk has stalled")
 )
 
 // A Space owns the temporary files and memory of one job. It is safe for
@@ -106,11 +108,11 @@ func (s *Space) Close() {
 func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, error) {
 	out := s.Spool()
 	spilled, err := s.run(job, out)
-	if spilled && !errors.Is(err, ErrDamaged) && !errors.Is(err, cost.ErrDiskFull) {
+	if spilled && !errors.Is(err, ErrDamaged) && !lacksDisk(err) {
 		first, second := err, newHash()
 		_, err = s.run(job, second)
 		switch {
-		case errors.Is(err, cost.ErrDiskFull):
+		case lacksDisk(err):
 		case first != nil && err == nil:
 			err = fmt.Errorf("%w: a job failed only once: %s", ErrDamaged, first.Error())
 		case first == nil && err != nil:
@@ -127,6 +129,8 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 	}
 	return out, nil
 }
+
+func lacksDisk(err error) bool { return errors.Is(err, cost.ErrDiskFull) || errors.Is(err, ErrStalled) }
 
 func (s *Space) run(job func(io.Writer, *Space) error, out io.Writer) (spilled bool, err error) {
 	work := &Space{dir: s.dir, limitBytes: s.limitBytes, meter: s.meter}
@@ -286,6 +290,9 @@ func (s *Space) create() (*os.File, error) {
 			s.folder = f.(*Folder)
 		}
 	})
+	if s.folder != nil && s.folder.isStalled() {
+		return nil, ErrStalled
+	}
 	file, err := os.CreateTemp(dir, "scratch-")
 	if err != nil {
 		return nil, err

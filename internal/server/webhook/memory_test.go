@@ -134,7 +134,7 @@ func buildOf(t *testing.T, m *memory, owner string, size int64) (body *io.Sectio
 func TestManyOwnersKeepBoundedBytesOfHugeBodies(t *testing.T) {
 	for _, size := range []int64{maxLargeBytes, maxLargeBytes + 1} {
 		dir := t.TempDir()
-		m, disk := newMemory(func() string { return dir }), scratch.Watch(dir, func() {})
+		m, disk := newMemory(func() string { return dir }), scratch.Watch(dir, func() {}, func() bool { return false })
 		t.Cleanup(disk.Close)
 		var releases []func()
 		for i, owner := range []string{"a", "b", "c", "d"} {
