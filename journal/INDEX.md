@@ -197,16 +197,20 @@
 #### Wrong answer
 
 1. [Each copy of an unlabelled push that moves no ref makes an event](bugs/open/idle-push-makes-two-events.md)
+1. [A late success with no position replaces a newer pending](bugs/open/late-success-ends-a-second-run.md)
+1. [`mirror --push` takes a gateway's page for a stored LFS object](bugs/open/mirror-push-believes-a-gateways-page.md)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
 1. [Where no row tells of a landing, some repeats are still not known](bugs/open/unrecorded-landing-with-its-own-people.md)
 
 #### Security
 
+1. [What a mirror has dropped is readable after an undelete, and its LFS objects always are](bugs/open/dropped-values-are-not-all-withheld.md)
 1. [An LFS upload that was meant for a deleted repository can still be shown to its successor](bugs/open/stale-lfs-upload-passes-for-a-repair.md)
 
 #### Crash or hang
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
+1. [A large push waits for a disk that has just stalled](bugs/open/push-hangs-on-a-stalled-disk.md) (partly fixed)
 1. [A server that can read the bucket but not write it stops waiting landings](bugs/open/server-that-cannot-write-stops-queues.md)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
@@ -223,6 +227,7 @@
 1. [The console shows a commit of `main` as yet to land there](bugs/open/console-calls-a-landed-commit-pending.md)
 1. [Several pages of the console mislead](bugs/open/console-misleads.md)
 1. [On a phone, the console hides or clips parts of a page](bugs/open/console-on-a-phone.md)
+1. [A seal that is too costly is left out](bugs/open/costly-seal-is-skipped.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
 1. [An erased repository's LFS object stays in the bucket for a fork that never had it](bugs/open/erased-repositorys-lfs-object-is-pinned.md)
@@ -262,6 +267,7 @@
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
 1. [An undelete takes over a minute to be refused while the store holds its swaps](bugs/open/undelete-outlasts-an-outage.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
+1. [Many watched repositories fill the memory before any is folded](bugs/open/watched-repositories-refuse-pushes.md)
 1. [A change can be dropped for failing beside one that can no longer land](bugs/open/withdrawn-fork-change-gets-another-dropped.md)
 
 #### Test
@@ -577,6 +583,7 @@
 1. [`kedge repair` succeeded while an LFS object was still lost](bugs/fixed/repair-succeeds-without-lfs.md)
 1. [A repeated squash or rebase could double lines in any file](bugs/fixed/repeat-doubles-a-plain-file.md)
 1. [A rebase that was pushed again landed again](bugs/fixed/repeated-rebase-lands-again.md)
+1. [A repeated restore undid a new default branch](bugs/fixed/repeated-restore-undoes-a-new-default-branch.md)
 1. [A squash or a rebase that was pushed again landed twice in a `merge=union` file](bugs/fixed/repeated-squash-doubles-a-line.md)
 1. [A repeated `git push -o wait` set the queue back, and denied that it had landed](bugs/fixed/repeated-wait-sets-the-queue-back.md)
 1. [A mirror of `'*'` took a repository back from the mirror that had replaced it](bugs/fixed/replaced-mirror-takes-back.md)
@@ -925,6 +932,7 @@
 1. [A command of root's that is killed can leave a folder that the server cannot use](bugs/fixed/killed-root-leaves-a-folder.md)
 1. [Under SSE-KMS a backup read everything three times](bugs/fixed/kms-backup-reads-all-thrice.md)
 1. [The manifest for Kubernetes could not start on IPv6](bugs/fixed/kubernetes-manifest-fails-on-ipv6.md)
+1. [Landing a withheld commit got 503 for ever](bugs/fixed/landing-a-withheld-commit-is-503-for-ever.md)
 1. [`kedge landing add --follow` failed when its server restarted](bugs/fixed/landing-follow-fails-in-a-restart.md)
 1. [An unanswered landing could apply long after the promised 30 s](bugs/fixed/landing-outlives-its-lifetime.md) (the contract)
 1. [A landing whose key was being removed waited for good](bugs/fixed/landing-stuck-for-good.md)

@@ -1,14 +1,18 @@
 package replica_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // Nothing folds here. A listed pack takes a thousand bytes besides its own, and a checkpoint frees none of them.
@@ -37,4 +41,31 @@ func TestPushesAreRefusedBeforeUnfoldedPacksFillTheMemory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each replica stays open, as for a stream of events, and has too little to ask for a fold by itself.
+func TestFoldsAreAskedForBeforeTheSumRefusesAPush(t *testing.T) {
+	const memoryBytes, repos, pushes = 8 << 20, 12, 200
+	asked, push := 0, &wal.Entry{Push: new(wal.Push)}
+	synctest.Test(t, func(t *testing.T) {
+		s, set := startWithMemory(t, buckettest.NewMemory(), memoryBytes)
+		for i := range repos {
+			s.Proposer = set.Open(wal.Repo(fmt.Sprint("other/app", i)))
+			defer s.Close()
+			for n := 0; n < pushes && s.CheckRoom(push) == nil; n++ {
+				s.push(blob{body: fmt.Append(nil, n)})
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		for need := range set.Needs(ctx) {
+			if overdue, ok := need.(replica.Overdue); ok && !overdue.Refusing {
+				asked++
+			}
+		}
+		if err := s.CheckRoom(push); !errors.Is(err, cost.ErrBusy) {
+			t.Fatalf("a push gets %v; want the sum to be over its bound", err)
+		}
+	})
+	knownbug.ShowsIf(t, "watched-repositories-refuse-pushes", asked == 0, "a push is refused, and no fold was asked for before that")
 }

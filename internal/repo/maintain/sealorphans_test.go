@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git"
@@ -149,6 +150,19 @@ func TestCollectionSweepsThoughASealIsTooCostly(t *testing.T) {
 		}
 		w.check(main)
 	})
+}
+
+func TestSealOverItsBudgetIsMadeInTheEnd(t *testing.T) {
+	var isSealed bool
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.withGarbageAndAnOrphan()
+		s.forbidLargeBodies()
+		s.gc()
+		s.gc()
+		isSealed = !wal.LastSealed(s.state().Segments()).Tip.IsZero()
+	})
+	knownbug.ShowsIf(t, "costly-seal-is-skipped", !isSealed, "two collections have sealed nothing")
 }
 
 func TestCollectionSweepsThoughASealFailsAndSaysSo(t *testing.T) {
