@@ -222,7 +222,7 @@
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
-1. [In a large repository, a collection can take a commit that a push was just shown](bugs/open/collected-base-among-many-refs.md)
+1. [A collection can take a commit that a push was just shown](bugs/open/collected-base-among-many-refs.md)
 1. [Several commands say nothing of a mistake, or give advice that fails](bugs/open/commands-mislead.md)
 1. [The console shows a commit of `main` as yet to land there](bugs/open/console-calls-a-landed-commit-pending.md)
 1. [Several pages of the console mislead](bugs/open/console-misleads.md)

@@ -12,7 +12,7 @@ import (
 )
 
 // showsBaseOfDeletedBranch has an agent make shallow clones of two branches. One then moves on, and the other is deleted two seconds before the agent's push.
-func showsBaseOfDeletedBranch(t *testing.T, retain string, otherRefs int) bool {
+func showsBaseOfDeletedBranch(t *testing.T, retain string, otherRefs, laterCommits int) bool {
 	t.Helper()
 	c := start(t, config{Flags: []string{"--dev", "--retain=" + retain}})
 	remote, token := c.Servers[0].Remote("acme/web"), c.Mint(auth.Grant{Subject: "agent"})
@@ -25,6 +25,14 @@ func showsBaseOfDeletedBranch(t *testing.T, retain string, otherRefs int) bool {
 		ann.Commit(files{"a": "later"})
 		ann.Git("push", remote, "main:"+branch)
 	}
+	if laterCommits > 0 {
+		const commit = "commit refs/heads/later\ncommitter A <a@example.com> 1800000000 +0000\ndata 2\nc\n"
+		stream := commit + "from " + bases["moved"] + "\n" + strings.Repeat(commit, laterCommits-1)
+		if _, err := ann.Try([]byte(stream), "fast-import", "--quiet"); err != nil {
+			t.Fatal(err)
+		}
+		ann.Git("push", remote, "later:main")
+	}
 	ann.Git("push", remote, ":deleted")
 	time.Sleep(2 * time.Second)
 	_, listing := c.Servers[0].Do(http.MethodGet, "/acme/web.git/info/refs?service=git-receive-pack", token, nil)
@@ -36,17 +44,21 @@ func showsBaseOfDeletedBranch(t *testing.T, retain string, otherRefs int) bool {
 
 // Git leaves out of a push whatever it is shown, and a collection can come before the pack does.
 func TestBaseThatACollectionMayTakeIsNotShown(t *testing.T) {
-	if showsBaseOfDeletedBranch(t, "2s", 1) {
+	if showsBaseOfDeletedBranch(t, "2s", 1, 0) {
 		t.Error("a base that no ref has reached for a window is shown")
 	}
 }
 
 func TestBaseThatIsRetainedIsShownThoughItsBranchIsDeleted(t *testing.T) {
-	if !showsBaseOfDeletedBranch(t, "24h", 1) {
+	if !showsBaseOfDeletedBranch(t, "24h", 1, 0) {
 		t.Error("it is not shown")
 	}
 }
 
 func TestBaseThatACollectionMayTakeIsNotShownAmongManyRefs(t *testing.T) {
-	knownbug.ShowsIf(t, "collected-base-among-many-refs", showsBaseOfDeletedBranch(t, "2s", 2100), "a base that no ref has reached for a window is shown")
+	knownbug.ShowsIf(t, "collected-base-among-many-refs", showsBaseOfDeletedBranch(t, "2s", 2100, 0), "a base that no ref has reached for a window is shown")
+}
+
+func TestBaseThatACollectionMayTakeIsNotShownBehindManyCommits(t *testing.T) {
+	knownbug.ShowsIf(t, "collected-base-among-many-refs", showsBaseOfDeletedBranch(t, "2s", 1, 1100), "a base that no ref has reached for a window is shown")
 }
