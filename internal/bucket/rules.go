@@ -64,8 +64,11 @@ func CanMatch(rulePrefix, clusterPrefix string) bool {
 	})
 }
 
-// archiveClasses are those from which an object cannot be read until it has been restored.
-var archiveClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
+// readableClasses are those in which an object is known to stay, and to be readable at once. Of any other, the name says
+// nothing: Ceph's operators name their own, and a move to a cloud tier deletes the object.
+var readableClasses = []string{
+	"STANDARD", "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR", "NEARLINE", "COLDLINE",
+}
 
 // Check returns an [ErrUnsafe] for each rule that would lose data.
 func (r Rules) Check() error {
@@ -75,11 +78,12 @@ func (r Rules) Check() error {
 			faults = append(faults, fmt.Errorf("%w: its lifecycle rule %q %s; %s", ErrUnsafe, rule.ID, harm, remedy))
 		}
 		const narrow = "remove the rule, or give it a prefix that is not Kedge's"
+		unreadable := slices.IndexFunc(rule.Classes, func(class string) bool { return !slices.Contains(readableClasses, class) })
 		switch {
 		case rule.Expires:
 			refuse("deletes old objects, which hold today's history", narrow)
-		case slices.ContainsFunc(rule.Classes, func(class string) bool { return slices.Contains(archiveClasses, class) }):
-			refuse("archives old objects, which hold today's history", narrow)
+		case unreadable >= 0:
+			refuse(fmt.Sprintf("archives old objects, which hold today's history, in the class %q, where they may not be readable", rule.Classes[unreadable]), narrow)
 		case rule.Aborts && rule.AbortDays < minAbortDays:
 			refuse(fmt.Sprintf("aborts uploads after %d days, which can destroy one as it completes", rule.AbortDays),
 				fmt.Sprintf("set DaysAfterInitiation to %d or more", minAbortDays))
