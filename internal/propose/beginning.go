@@ -3,6 +3,8 @@ package propose
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/log/commit"
@@ -48,10 +50,31 @@ func (p *Proposer) checkBeginning(ctx context.Context, expected *Beginning) erro
 	}
 }
 
-// markBegun leaves the signs by which the loss of a new log's index would be noticed.
-func (p *Proposer) markBegun(ctx context.Context) {
-	mark := func() { p.set.commits.MarkBegun(context.WithoutCancel(p.Context()), p.Repo()) }
-	if !p.set.config.Serving || !p.set.tasks.Go(mark) {
-		p.set.commits.MarkBegun(ctx, p.Repo())
+// signBeside returns what to call once an entry that is sent after a head has a verdict. That returns nil when the bucket has a sign of
+// the log, by which the loss of its index would be noticed. Only a log's first entry waits for one: it must follow the index.
+//
+// The first entry's server may have died before that, and an older release may have left none. So the next entry looks beside its commit.
+func (p *Proposer) signBeside(ctx context.Context, known *wal.Index) (signed func() error) {
+	if known.Unused() {
+		return func() error {
+			err := p.set.commits.MarkBegun(ctx, p.Repo())
+			p.named.Store(err == nil)
+			return err
+		}
 	}
+	var look errgroup.Group
+	if known.Swaps == 1 || (known.Format < wal.Format10 && p.Format() >= wal.Format10) {
+		look.Go(guard.Func(func() error { return p.ensureName(ctx) }))
+	}
+	return look.Wait
+}
+
+// ensureName is for a log that has an index.
+func (p *Proposer) ensureName(ctx context.Context) error {
+	if p.named.Load() {
+		return nil
+	}
+	err := commit.EnsureName(ctx, p.set.storage, p.Repo())
+	p.named.Store(err == nil)
+	return err
 }

@@ -5,16 +5,17 @@ import (
 	"errors"
 	"fmt"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
 // Install makes a checkpoint of base the repository's. It reports whether the repository
-// now has that one, or a rival's that is as new.
+// now has that one, or a rival's that is as new. Uploads is the files that were stored for it.
 //
 // A checkpoint is neither forwarded nor announced, so beside a busy committer it
 // may time out, with [replica.ErrUnknown]. That committer is the primary, and writes its own.
-func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint) (bool, error) {
+func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.Checkpoint, uploads ...bucket.Link) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	latest, applied := p.Latest()
@@ -32,5 +33,11 @@ func (p *Proposer) Install(ctx context.Context, base *wal.State, checkpoint wal.
 		return false, replica.Unknown(fmt.Errorf("install a checkpoint: %w", err))
 	}
 	p.Learn(head, p.set.peers.Self())
-	return head.Index.Checkpoint.Position >= checkpoint.Position, nil
+	if head.Index.Checkpoint.Position < checkpoint.Position {
+		return false, nil
+	}
+	if err := p.lookFor(ctx, uploads); err != nil {
+		return false, replica.Unknown(err)
+	}
+	return true, nil
 }

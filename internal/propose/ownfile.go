@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/fence"
@@ -47,28 +49,37 @@ func (p *Proposer) UploadAgain(ctx context.Context, cause error, link bucket.Lin
 	}
 }
 
-// lookForPacks fails, and holds the repository, if the store has dropped a pack that was uploaded for an accepted push. A bucket that
+// maxLooks bounds the files that one change looks for at once.
+const maxLooks = 32
+
+// lookFor fails, and holds the repository, if the store has dropped a file that was uploaded for a change which has applied. A bucket that
 // is rolled back between the upload and the swap may have the same index, so nothing else would show it.
-//
-// It looks once, and a look that fails proves nothing, unless a stop is the reason. Nor does a miss by itself: this server may have been
-// paused while the pack was merged and swept. But a pack that has left the log never returns, so one that a later state names was named at the miss.
-func (p *Proposer) lookForPacks(ctx context.Context, packs []bucket.Link) error {
-	for _, pack := range packs {
-		if err := bucket.Look(ctx, p.set.storage, pack.Key, bucket.HedgeIf(true)); fence.MayBeStop(err) {
-			return err
-		} else if !errors.Is(err, bucket.ErrNotFound) {
-			continue
-		}
-		after, err := p.Confirm(ctx)
-		if err != nil {
-			return err
-		}
-		index, isNamed := after.Head.Index, slices.ContainsFunc(after.PackLinks(), func(l bucket.Link) bool { return l.Key == pack.Key })
-		after.Release()
-		if isNamed {
-			err = fence.Of(p.set.storage).HoldForLoss(ctx, p.Repo(), index, pack.Key)
-			return errors.Join(err, fmt.Errorf("the store has dropped a write that it had confirmed: %w", &loss.Error{Repo: p.Repo(), Link: pack}))
-		}
+func (p *Proposer) lookFor(ctx context.Context, uploads []bucket.Link) error {
+	var looks errgroup.Group
+	looks.SetLimit(maxLooks)
+	for _, link := range uploads {
+		looks.Go(guard.Func(func() error { return p.lookForOne(ctx, link) }))
 	}
-	return nil
+	return looks.Wait()
+}
+
+// lookForOne looks once, and a look that fails proves nothing, unless a stop is the reason. Nor does a miss by itself: this server may have been
+// paused while the file was replaced and swept. But a file that has left the log never returns, so one that a later state names was named at the miss.
+func (p *Proposer) lookForOne(ctx context.Context, link bucket.Link) error {
+	if err := bucket.Look(ctx, p.set.storage, link.Key, bucket.HedgeIf(true)); fence.MayBeStop(err) {
+		return err
+	} else if !errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	index, err := p.ConfirmIndex(ctx)
+	if err != nil {
+		return err
+	}
+	// The way to the file can lead through the file itself, which a reader then finds lost.
+	isNamed, err := loss.Linked(ctx, p.Repo(), p.Replica, link)
+	if lost, ok := errors.AsType[*loss.Error](err); !isNamed && (!ok || lost.Link.Key != link.Key) {
+		return err
+	}
+	err = fence.Of(p.set.storage).HoldForLoss(ctx, p.Repo(), index, link.Key)
+	return errors.Join(err, fmt.Errorf("the store has dropped a write that it had confirmed: %w", &loss.Error{Repo: p.Repo(), Link: link}))
 }

@@ -70,7 +70,9 @@ type Proposer struct {
 	// swapped is the last index that this server wrote, or nil.
 	swapped atomic.Pointer[wal.Index]
 	// dated is the last date that this server has given the log, or nil.
-	dated    atomic.Pointer[wal.DateNote]
+	dated atomic.Pointer[wal.DateNote]
+	// named says that this server has seen [wal.Repo.NameKey] stored.
+	named    atomic.Bool
 	borrowed borrowChecks
 	pause    pause
 }
@@ -94,7 +96,7 @@ func New(reading replica.Config, config Config) *Set {
 	s.peers = peers
 	s.commits = commit.New(commit.Config{
 		Bucket: s.storage, Level: config.Level, Peers: peers, Watchdog: watchdog, Log: reading.Log, Metrics: reading.Metrics, Tracer: config.Tracer,
-		OnRecord: s.SpreadRecord, OnStored: s.KeepRecord, OnCommit: s.committed, OnRival: s.SpreadOwnHead,
+		OnRecord: s.SpreadRecord, OnStored: s.KeepRecord, OnCommit: s.committed, OnRival: s.SpreadOwnHead, LooksFirst: !config.Serving,
 	})
 	return s
 }

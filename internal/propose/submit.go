@@ -85,10 +85,12 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err != nil {
 			return wal.Verdict{}, err
 		}
+		checkBorrowed := p.borrowed.beside(base, e)
 		verdict, err := p.decide(ctx, proposal)
 		if err == nil && verdict.Code == wal.Accepted {
 			p.set.dater.owe(p, e)
 			phase.Of(ctx).Note(slog.Uint64("position", uint64(verdict.Position)))
+			err = checkBorrowed(ctx)
 		}
 		if err == nil && verdict.Code == wal.Accepted && e.Creates(base) && base.Log.Forked > 0 {
 			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.

@@ -56,6 +56,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 			ReportUndecided(ctx, p.set.settler(p.Repo(), proposal, known.Index.Position))
 		}
 	}()
+	signed := p.signBeside(deciding, known.Index)
 	sent := time.Now()
 	unanswered, answered := context.WithCancel(deciding)
 	defer answered()
@@ -87,8 +88,8 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 		return outcome != wal.Pending
 	})
 	var look errgroup.Group
-	if err == nil && outcome == wal.Decided && verdict.Code == wal.Accepted && len(proposal.Packs) > 0 {
-		look.Go(guard.Func(func() error { return p.lookForPacks(deciding, proposal.Packs) }))
+	if err == nil && outcome == wal.Decided && verdict.Code == wal.Accepted && len(proposal.Uploads) > 0 {
+		look.Go(guard.Func(func() error { return p.lookFor(deciding, proposal.Uploads) }))
 	}
 	defer func() { err = cmp.Or(look.Wait(), err) }()
 	if err == nil {
@@ -97,9 +98,7 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 	if err != nil {
 		return wal.Verdict{}, fmt.Errorf("no verdict from storage: %w", err)
 	}
-	if known.Index.Unused() {
-		p.markBegun(ctx)
-	}
+	look.Go(guard.Func(signed))
 	if outcome == wal.Forgotten {
 		// Another skip may have come first. If this one landed after its answer, the client's next change would lose its verdict.
 		_ = p.Watch(unanswered, func(_ *wal.State, index *wal.Index) bool { return !proposal.CanSkipFrom(index.Position) })
@@ -159,6 +158,9 @@ func (p *Proposer) Vouch(ctx context.Context, state *wal.State, receipt *wal.Rec
 	err := p.witness(ctx, state, time.Now())
 	if err == nil {
 		err = p.makeDurable(ctx, receipt.Verdict.Position)
+	}
+	if head, _ := p.Latest(); err == nil && head.Index.Swaps == 1 {
+		err = p.ensureName(ctx)
 	}
 	if err != nil {
 		return replica.Unknown(err)

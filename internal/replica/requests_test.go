@@ -97,9 +97,9 @@ func TestRequestsOfQuietPushesAndColdClones(t *testing.T) {
 				writes++
 			}
 		}
-		// Three reads are on the push's path: two of the index, and one of the record that it carries.
-		if writes > 3*pushes || reads > 5.6*pushes {
-			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 5.6", writes/pushes, reads/pushes)
+		// Three reads are on the push's path: two of the index, and one of the record that it carries. One more follows its swap.
+		if writes > 3*pushes || reads > 6.3*pushes {
+			t.Errorf("a quiet push makes %.2f requests at a write's price and %.2f reads, want at most 3 and 6.3", writes/pushes, reads/pushes)
 		}
 	})
 }

@@ -210,7 +210,9 @@ func TestLFSUploadThatTheStoreHasDroppedIsNotAcknowledged(t *testing.T) {
 	if downloading == nil {
 		t.Fatal("the store has kept the object")
 	}
-	knownbug.ShowsIf(t, "completed-upload-is-not-looked-for", uploading == nil, fmt.Sprint("the upload succeeded, and then: ", downloading))
+	if uploading == nil {
+		t.Errorf("the upload succeeded, and then: %v", downloading)
+	}
 }
 
 // Git waits and tries again only if a push's listing gets 429.

@@ -2,7 +2,7 @@
 
 Topic: the log.
 
-2027-01-10. This stands. It follows [what a quiet push waits for](quiet-push-reads.md).
+2027-01-10. This stands, except that [the signs precede the answer again](../bugs/fixed/lost-first-index-is-not-found.md). It follows [what a quiet push waits for](quiet-push-reads.md).
 
 ## The problem
 
@@ -19,7 +19,7 @@ A first push took 149 ms with `--own-connections` and 196 with the defaults, whe
 | the receiver's own read | 0 to 10 | 0 | It makes the swap itself, as it does for a fork. |
 | **in all, with `--own-connections`** | **130 to 140** | **70** | |
 
-Those gains are by count, and `TestFirstPushWaitsForTwoReadsAndAWriteOnceItIsListed` holds the new sums on a fake clock.
+Those gains are by count, and `TestFirstPushWaitsForTwoReadsAndTwoWritesOnceItIsListed` holds the present sums on a fake clock.
 
 On 32 quiet cores, `kedge-lab tail --servers 3 --tier reference --count 60 --rate 30` gave these medians in three runs. The old build was not run beside it.
 

@@ -2,7 +2,7 @@
 
 Topic: the log.
 
-2027-01-09. It replaces the read-backs of [one way to commit](one-way-to-commit.md), now that [a noticed rollback stops the service](fence.md).
+2027-01-09. It replaces the read-backs of [one way to commit](one-way-to-commit.md), now that [a noticed rollback stops the service](fence.md). [Each file is now looked for after its swap](looking-after-the-swap.md), which takes back most of what is lost below.
 
 ## The problem
 

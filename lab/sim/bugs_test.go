@@ -138,8 +138,12 @@ var bugs = []bug{
 		},
 	},
 	{
+		"no-look-for-the-record", regexp.MustCompile(`the store has dropped the .?record`),
+		[]edit{{"log/commit/swap.go", "if !w.looked {", "if false {"}},
+	},
+	{
 		"no-look-for-the-pack", regexp.MustCompile(`the store has dropped its pack`),
-		[]edit{{"propose/ownfile.go", "range packs {", "range packs[:0] {"}},
+		[]edit{{"propose/ownfile.go", "range uploads {", "range uploads[:0] {"}},
 	},
 	{
 		// A committer that takes over writes other bytes under the carried record's key.

@@ -11,38 +11,65 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// dropsPack has the store forget one push's pack once the faults have stopped, as a rollback between its upload and its swap would.
-func (w *world) dropsPack() bool { return w.seed%4 == 2 && w.seed < firstOperatorSeed }
+// A drop is a file that the store forgets once the faults have stopped, as a rollback between its write and its swap would.
+type drop struct {
+	kind wal.Kind
+	// key is set once the file has been written. It goes as the swap that links it lands, or at once if that has landed already.
+	key    string
+	isGone bool
+	data   []byte
+}
 
-// dropLocked takes a file that has just been written. The referee goes on as if the bucket had it.
-func (r *referee) dropLocked(key string) {
-	if r.dropsNextPack && strings.HasPrefix(key, repo.DataPrefix()) && wal.KindOf(key) == wal.KindPack {
-		r.dropsNextPack, r.dropped = false, key
-		must(0, r.w.bucket.Delete(context.Background(), key))
+// dropsFile reports the kind of file, if the schedule has a drop.
+func (w *world) dropsFile() (wal.Kind, bool) {
+	if w.seed%4 == 2 {
+		return wal.KindPack, w.seed < firstOperatorSeed
+	}
+	return wal.KindRecord, w.seed%4 == 3 && w.seed < firstOperatorSeed
+}
+
+// dropLocked follows each write and swap. The referee goes on as if the bucket had the file.
+func (r *referee) dropLocked(written string) {
+	d := r.drop
+	if d == nil || d.isGone {
+		return
+	}
+	if d.key == "" && strings.HasPrefix(written, repo.DataPrefix()) && wal.KindOf(written) == d.kind {
+		d.key = written
+	}
+	if d.isGone = d.key != "" && r.named[d.key]; d.isGone {
+		d.data, _, _ = r.w.bucket.Get(context.Background(), d.key, bucket.Absent)
+		must(0, r.w.bucket.Delete(context.Background(), d.key))
 	}
 }
 
-// checkDroppedPack fails unless such a push holds the repository, and leaves it whole for the operator who ends the hold.
-func (c *client) checkDroppedPack() {
-	time.Sleep(recoveryTime) // So upkeep writes no pack meanwhile.
-	r, a := c.referee, c.ownPush()
-	a.brings = newChange(a.name, randomFile(c.d, 140<<10), a.leansOn).sendingFile()
-	a.updates[0].New = a.brings.id
+// checkDropped fails unless such a push holds the repository, and leaves it whole for the operator who ends the hold.
+// One whose record is dropped may be acknowledged, since the index has the same bytes.
+func (c *client) checkDropped(kind wal.Kind) {
+	time.Sleep(recoveryTime) // So upkeep writes no such file meanwhile.
+	r, a, d := c.referee, c.ownPush(), &drop{kind: kind}
+	if kind == wal.KindPack {
+		a.brings = newChange(a.name, randomFile(c.d, 140<<10), a.leansOn).sendingFile()
+		a.updates[0].New = a.brings.id
+	}
 	r.mu.Lock()
-	r.dropsNextPack = true
+	r.drop = d
 	r.mu.Unlock()
 	err := c.push(c.anyServer(c.d), a)
-	r.mu.Lock()
-	dropped := r.dropped
-	r.dropped = ""
-	r.mu.Unlock()
-	switch {
-	case err == nil:
-		c.violation("push %s was acknowledged, and the store has dropped its pack", a.name)
-	case !errors.Is(replica.CauseOf(err), wal.ErrHeld) || bucket.Look(context.Background(), c.bucket, dropped) != nil:
-		c.violation("push %s did not hold the repository and write its pack again: %v", a.name, err)
+	if kind == wal.KindRecord {
+		time.Sleep(calmTime)
 	}
-	c.count("dropped pack", 1)
+	r.mu.Lock()
+	wasHeld := r.isHeld || r.wasResumed
+	r.drop = nil
+	r.mu.Unlock()
+	switch isBack := bucket.Look(context.Background(), c.bucket, d.key) == nil; {
+	case kind == wal.KindPack && err == nil:
+		c.violation("push %s was acknowledged, and the store has dropped its pack", a.name)
+	case !wasHeld || !isBack || (err != nil && !errors.Is(replica.CauseOf(err), wal.ErrHeld)):
+		c.violation("the store has dropped the %s of push %s; held: %v, written again: %v, answer: %v", kind, a.name, wasHeld, isBack, err)
+	}
+	c.count("dropped "+string(kind), 1)
 	time.Sleep(recoveryTime)
 }
 

@@ -112,6 +112,7 @@ func (f *fleet) start(m cluster.Member) {
 		// The counter is not metered, since so short a window has it read 50 times as often as a real one does.
 		Clock: age.NewClock(store.Client(), fleetRetain),
 	}, propose.Config{
+		Serving:   true,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return n.upkeep.Forks.Guard(ctx, repo) },
 		OnCommit:  func(r wal.Repo, head commit.Head, added commit.Added) { n.upkeep.OnCommit(r, head, added) },
 	})

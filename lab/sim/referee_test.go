@@ -45,9 +45,8 @@ type referee struct {
 	putBackAt time.Duration
 	// removed is the files that the restore took away.
 	removed map[string][]byte
-	// dropped is a pack that the store has forgotten, until its push has ended.
-	dropped       string
-	dropsNextPack bool
+	// drop is nil but during the push that it strikes.
+	drop *drop
 	// isHeld says that a hold stands in the index's place, and wasResumed that the operator has ended one.
 	isHeld, wasResumed bool
 	// wasEmptied says that a backup with no log was put back.
@@ -124,7 +123,6 @@ func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() e
 	case buckettest.Put:
 		r.stored[call.Key] = true
 		r.written[call.Key] = true
-		r.dropLocked(call.Key)
 		if r.index.Carries(repo, call.Key) { // Anyone may write such a record, but only with the same bytes.
 			i := slices.IndexFunc(r.index.Tail, func(record wal.RecordRef) bool { return record.Link(repo).Key == call.Key })
 			must(r.fetch(context.Background(), r.index.Tail[i].Link(repo)))
@@ -141,11 +139,17 @@ func (r *referee) watch(call buckettest.Call, sent time.Duration, apply func() e
 			r.swappedLocked()
 		}
 	}
+	if call.Op == buckettest.Put || call.Op == buckettest.Swap {
+		r.dropLocked(call.Key)
+	}
 	return nil
 }
 
 func (r *referee) fetch(ctx context.Context, link bucket.Link) ([]byte, error) {
 	data, err := bucket.Read(ctx, r.w.bucket, link)
+	if err != nil && r.drop != nil && r.drop.key == link.Key {
+		return r.drop.data[link.Offset:][:link.Size], nil // The next swap can land before its writer has stored it again.
+	}
 	if err != nil && r.repairLocked(link.Key) {
 		return r.fetch(ctx, link)
 	}

@@ -75,7 +75,7 @@ func (r *referee) restore(b *backup) {
 // heldLocked checks a hold, and calls the operator.
 func (r *referee) heldLocked(hold wal.HeldIndex) {
 	r.w.count("hold", 1)
-	if r.dropped == "" && (r.putBackAt == 0 || r.wasResumed) {
+	if r.drop == nil && (r.putBackAt == 0 || r.wasResumed) {
 		r.w.violation("the repository is held, and has not gone back")
 	}
 	if len(hold.Index) > 0 && must(wal.DecodeIndex(hold.Index)).Nonce != r.index.Nonce {

@@ -74,8 +74,8 @@ func (w *world) run() {
 	if w.purges() {
 		c.checkLeaks(w.leaks)
 	}
-	if w.dropsPack() {
-		c.checkDroppedPack()
+	if kind, ok := w.dropsFile(); ok {
+		c.checkDropped(kind)
 	}
 	if w.peerless {
 		c.raceBusyCommitter()

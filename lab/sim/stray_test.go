@@ -54,7 +54,7 @@ func TestSchedulesWithAnotherStore(t *testing.T) {
 	}
 }
 
-func TestFirstPushWaitsForTwoReadsAndAWriteOnceItIsListed(t *testing.T) {
+func TestFirstPushWaitsForTwoReadsAndTwoWritesOnceItIsListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const read, write = 10 * time.Millisecond, 30 * time.Millisecond
 		s := newStraying(t, t.TempDir(), func(call buckettest.Call) time.Duration {
@@ -67,10 +67,10 @@ func TestFirstPushWaitsForTwoReadsAndAWriteOnceItIsListed(t *testing.T) {
 		must(s.gate.PositionToSeal(t.Context(), newName))
 		redirected := time.Now()
 		must(0, s.pushFirst(newName))
-		if redirect, post := redirected.Sub(begun), time.Since(redirected); redirect > read || post > 2*read+write {
-			t.Errorf("the redirect takes %v and the POST %v, want %v and %v", redirect, post, read, 2*read+write)
+		if redirect, post := redirected.Sub(begun), time.Since(redirected); redirect > read || post > 2*read+2*write {
+			t.Errorf("the redirect takes %v and the POST %v, want %v and %v", redirect, post, read, 2*read+2*write)
 		}
-		s.close()
+		defer s.close()
 		for _, key := range []string{newName.NameKey(), newName.BegunKey()} {
 			if _, _, err := s.ours.Get(t.Context(), key, bucket.Absent); err != nil {
 				t.Errorf("%s: %v; want it written by the time that the server has stopped", key, err)

@@ -272,7 +272,7 @@ func (w *world) boot(m *machine) {
 		DirectReads: w.directReads, Clock: age.NewClock(s.store, w.tickedWindow()), Log: log, Metrics: s.metrics,
 		Now: func() time.Time { s.stagger(); return time.Now().Add(skew) },
 	}, propose.Config{
-		Level:     newest,
+		Level: newest, Serving: true,
 		GuardFork: func(ctx context.Context, repo wal.Repo) error { return s.upkeep.Forks.Guard(ctx, repo) },
 		OnCommit:  func(r wal.Repo, head commit.Head, n commit.Added) { s.upkeep.OnCommit(r, head, n) },
 	})

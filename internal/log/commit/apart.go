@@ -56,7 +56,7 @@ func (m *machine) writeApart() {
 
 func (w *writeRecord) run(ctx context.Context, s store) {
 	record, data := wal.NewRecord(w.head.Index.Generation, w.proposals)
-	w.batch.record = record
+	w.batch.record, w.batch.data = record, data
 	s.config.OnRecord(s.repo, record.Link(s.repo).Key, data)
 	w.took, w.err = s.putRecord(ctx, record, data)
 }

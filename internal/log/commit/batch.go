@@ -64,7 +64,7 @@ func (r *request) wanted(now time.Time) bool {
 type batch struct {
 	record   wal.RecordRef
 	requests []*request
-	// data is the record, if it was made for an index to carry.
+	// data is the record, unless its sender has stored it.
 	data []byte
 }
 

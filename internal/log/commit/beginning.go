@@ -149,19 +149,15 @@ func (s store) checkBeginning(ctx context.Context, head Head) error {
 	return checkLost(ctx, s.config.Bucket, s.repo, key)
 }
 
-// MarkBegun writes [wal.Repo.BegunKey] and [wal.Repo.NameKey], side by side. If that fails, the log's next record and the next sweep make up for it.
-func (s *Service) MarkBegun(ctx context.Context, repo wal.Repo) {
+// MarkBegun writes [wal.Repo.BegunKey] and [wal.Repo.NameKey], side by side. Without them, the loss of a new log's index would not show.
+func (s *Service) MarkBegun(ctx context.Context, repo wal.Repo) error {
 	if repo.Reserved() {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
-	defer cancel()
 	var name errgroup.Group
 	name.Go(func() error { return writeName(ctx, s.config.Bucket, repo) })
 	_, err := bucket.Write(ctx, s.config.Bucket, repo.BegunKey(), new(wal.Page).Encode())
-	if err = cmp.Or(err, name.Wait()); err != nil {
-		s.config.Log.Debug("cannot mark the beginning of a log", "repo", repo, "error", err)
-	}
+	return cmp.Or(err, name.Wait())
 }
 
 // EnsureName writes [wal.Repo.NameKey] for a log that has an index, unless the bucket has it.

@@ -166,18 +166,34 @@ func TestRecordThatIsAMomentLateCostsABusyLogNoFurtherSwap(t *testing.T) {
 	})
 }
 
-func TestCommitterReadsBackNothingThatItHasWritten(t *testing.T) {
+func TestCommitterReadsBackEachFileThatItHasWritten(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		a := w.servers[0]
+		var mu sync.Mutex
+		reads := map[string]int{}
 		a.fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
+			mu.Lock()
+			defer mu.Unlock()
 			if call.Op == buckettest.ReadAt {
-				w.Errorf("%s is read", call.Key)
+				reads[call.Key]++
 			}
 			return apply()
 		}
 		for range 100 { // They fill a page.
 			a.submit(newPush(100, nil))
 			a.submit(newApart())
+		}
+		time.Sleep(time.Second)
+		mu.Lock()
+		defer mu.Unlock()
+		total := 0
+		for _, o := range must(w.bucket.List(w.Context(), testRepo.DataPrefix(), "", 1000)) {
+			if total += reads[o.Key]; reads[o.Key] == 0 {
+				w.Errorf("%s is not read", o.Key)
+			}
+		}
+		if want := 2*100 + 100 + 2; total > want {
+			w.Errorf("%d reads, want at most %d: two for a carried record that a later swap lets go of, and one for any other file", total, want)
 		}
 	})
 }

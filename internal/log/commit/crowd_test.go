@@ -17,7 +17,8 @@ func TestServerInACrowdWritesNoRecordForItsOwnPushes(t *testing.T) {
 			s.peerless.Store(c.peerless)
 			g := &gathering{ctx: w.Context(), known: w.head(), bytes: wal.MinStoredBytes, proposals: []wal.Proposal{newPush(wal.MinStoredBytes, nil)}}
 			g.known.Index.ForCrowd = c.forCrowd
-			if wrote := s.seal(testRepo, g).stored != nil; wrote == (c.peerless && c.forCrowd) {
+			p, _ := s.seal(testRepo, g)
+			if wrote := p.stored != nil; wrote == (c.peerless && c.forCrowd) {
 				w.Errorf("%+v: wrote a record: %v", c, wrote)
 			}
 		}

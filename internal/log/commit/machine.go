@@ -41,6 +41,9 @@ type machine struct {
 	written, sought wal.Nonce
 	// progressed is when it last saw a swap of its own land, got a step nearer to one with no rival, or was given work while it had none.
 	progressed time.Time
+	// looks and judging count those calls (look.go). unanswered, unless nil, has ended during a judgement.
+	looks, judging int
+	unanswered     *swap
 
 	writes    *estimate
 	waiting   *batcher
@@ -167,7 +170,7 @@ func (m *machine) advance() {
 		m.followWinner()
 	case m.swapping:
 		m.writeApart()
-	case m.reading:
+	case m.reading, m.judging > 0:
 	case m.stale || !m.head.Known() || m.doubtsHint():
 		m.read()
 	default:
@@ -280,6 +283,7 @@ func (r *readIndex) apply(m *machine) {
 	for _, b := range landed {
 		m.noteWritten(b.record)
 	}
+	m.look(filesOf(m.repo, landed, nil))
 	for _, b := range landed {
 		m.waiting.finish(result{head: m.answerHead()}, b.requests...)
 	}

@@ -73,8 +73,8 @@ func TestPushesThatArriveDuringASwapShareTheNext(t *testing.T) {
 	s.on(s.arrives(newPush(100, nil), emptyLog), "swap")
 	s.on(s.arrives(newPush(100, nil), Head{}), "")
 	s.on(s.arrives(newProposal(), Head{}), "")
-	s.on(s.swapEnds(nil), "publish swap answer")
-	s.on(s.swapEnds(nil), "publish answer answer")
+	s.on(s.swapEnds(nil), "publish look swap answer")
+	s.on(s.swapEnds(nil), "publish look answer answer")
 	s.on(s.arrives(newProposal(), Head{}), "swap")
 }
 
@@ -85,14 +85,31 @@ func TestSwapThatLandedUnansweredIsAnsweredByTheRead(t *testing.T) {
 	s.on(w, "readIndex")
 	read := ends[*readIndex](s)
 	read.head = w.head
-	s.on(read, "answer")
+	s.on(read, "look answer")
+}
+
+func TestNoSwapBeginsOrIsAnsweredWhileAMissIsJudged(t *testing.T) {
+	for verdict, want := range map[error]string{nil: "publish look swap answer", wal.ErrHeld: "readIndex"} {
+		s := newStory(t)
+		s.on(s.arrives(newProposal(), emptyLog), "swap")
+		s.on(s.arrives(newProposal(), Head{}), "")
+		s.on(s.swapEnds(nil), "publish look swap answer")
+		l := ends[*look](s)
+		l.missed = l.files
+		s.on(l, "judgement")
+		s.on(s.arrives(newProposal(), Head{}), "")
+		s.on(s.swapEnds(nil), "")
+		j := ends[*judgement](s)
+		j.err = verdict
+		s.on(j, want)
+	}
 }
 
 func TestEntryWithAFileIsCarriedAtOnce(t *testing.T) {
 	s := newStory(t)
 	pack := &wal.Pack{Link: bucket.NewLink(testRepo.NewKey(0, wal.KindPack), []byte("pack"))}
 	s.on(s.arrives(proposalOf(wal.Entry{Push: &wal.Push{Pack: pack}}), emptyLog), "swap")
-	s.on(s.swapEnds(nil), "publish answer")
+	s.on(s.swapEnds(nil), "publish look answer")
 }
 
 func TestWarnedCommitterMakesItsReadBeforeThePushArrives(t *testing.T) {
@@ -123,7 +140,7 @@ func TestBarrierIsWrittenBeforeTheSwapThatLinksIt(t *testing.T) {
 	write := ends[*writeRecord](s)
 	write.batch.record, _ = wal.NewRecord(0, write.proposals)
 	s.on(write, "")
-	s.on(s.swapEnds(nil), "publish swap answer")
+	s.on(s.swapEnds(nil), "publish look swap answer")
 	if index := ends[*swap](s).index; index.Stored() != 2 || index.CarriedBytes() > 0 {
 		t.Errorf("the index is durable up to %d and has %d bytes of records, want 2 and none", index.Stored(), index.CarriedBytes())
 	}

@@ -147,7 +147,7 @@ func (s *Service) send(ctx context.Context, repo wal.Repo, box *outbox, p wal.Pr
 }
 
 func isSmallPush(p wal.Proposal) bool {
-	return p.IsPush && len(p.Packs) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes
+	return p.IsPush && len(p.Uploads) == 0 && len(p.Bytes) <= wal.MaxInlinePackBytes
 }
 
 // isHeavy reports whether a push is too large for the index of its log to carry. The committer would send each byte about six
@@ -259,28 +259,32 @@ func (s *Service) dispatch(repo wal.Repo, box *outbox, g *gathering) {
 	s.mu.Unlock()
 	g.release()
 	g.err = guard.Run(func() error {
-		g.delivery = s.deliver(g.ctx, repo, s.seal(repo, g), g.known)
+		p, written := s.seal(repo, g)
+		g.delivery = s.deliver(g.ctx, repo, p, g.known)
+		if p.stored != nil {
+			s.lookForStored(repo, written)
+		}
 		return g.err
 	})
 }
 
 // seal writes the record of proposals that are many or large. If that fails, they go as they are.
-func (s *Service) seal(repo wal.Repo, g *gathering) parcel {
+func (s *Service) seal(repo wal.Repo, g *gathering) (parcel, file) {
 	p := parcel{proposals: g.proposals, parents: g.parents}
 	isCrowd := len(g.proposals) >= wal.MinStoredEntries && g.proposals[0].Lead >= fastLead
 	if g.bytes < wal.MinStoredBytes && !isCrowd && !slices.ContainsFunc(g.proposals, isHeavy) {
-		return p
+		return p, file{}
 	}
 	// Each of hundreds of servers with no peers would read it, so their committer keeps the records few.
 	if g.known.Known() && g.known.Index.ForCrowd && s.config.Peers.Isolated() {
-		return p
+		return p, file{}
 	}
-	stored, file := wal.NewStoredRecord(g.generation, g.proposals, s.config.Peers.Self().Name)
-	s.config.OnStored(stored.Record.Link(repo).Key, file)
-	if _, err := s.storeOf(repo, bucket.HedgeIf(true)).putRecord(g.ctx, stored.Record, file); err == nil {
+	stored, data := wal.NewStoredRecord(g.generation, g.proposals, s.config.Peers.Self().Name)
+	s.config.OnStored(stored.Record.Link(repo).Key, data)
+	if _, err := s.storeOf(repo, bucket.HedgeIf(true)).putRecord(g.ctx, stored.Record, data); err == nil {
 		p.stored = stored
 	}
-	return p
+	return p, file{stored.Record.Link(repo).Key, data}
 }
 
 func (s *Service) noteAnswer(r route, head Head) {

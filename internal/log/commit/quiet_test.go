@@ -23,7 +23,7 @@ func (s *server) pushQuietly() {
 	}
 }
 
-func TestQuietPushCostsItsCommitterOneRead(t *testing.T) {
+func TestQuietPushCostsItsCommitterOneReadBeforeItsSwapAndOneAfter(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		var reads atomic.Int64
 		w.servers[0].fault = func(_ context.Context, call buckettest.Call, apply func() error) error {
@@ -34,8 +34,10 @@ func TestQuietPushCostsItsCommitterOneRead(t *testing.T) {
 		}
 		for i := range 20 {
 			w.servers[i%2].pushQuietly()
-			if n, kept := reads.Swap(0), len(w.head().Index.Unsettled); n > 1 || kept > 1 {
-				w.Fatalf("push %d made %d reads and left %d records unsettled, want at most 1 and 1", i, n, kept)
+			before := reads.Swap(0)
+			time.Sleep(time.Second)
+			if after, kept := reads.Swap(0), len(w.head().Index.Unsettled); before > 1 || after != 1 || kept > 1 {
+				w.Fatalf("push %d made %d reads before its answer and %d after, and left %d records unsettled; want at most 1 each", i, before, after, kept)
 			}
 		}
 	})

@@ -6,7 +6,7 @@
 // takes those to the repository's first-ranked server (forward.go). There a state machine (machine.go), which
 // committer.go drives, puts them in batches (batch.go), and writes each record and its swap at once (swap.go).
 // A new committer first makes sure that the last one's record was written
-// (carried.go). Rivals decide by their wins and losses who goes on (contest.go). A
+// (carried.go). Each record is read back after its swap (look.go). Rivals decide by their wins and losses who goes on (contest.go). A
 // server that reaches no peer would lose every race with that busy committer, so it leaves
 // its proposals in the bucket for the winner to adopt (announce.go), and
 // one that has peers of its own tells them what the winner does (relay.go). When the store is slow,
@@ -28,6 +28,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -55,6 +56,8 @@ type Config struct {
 	Watchdog *cluster.Watchdog
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// LooksFirst has each swap's files read back before its answer. It is for a program that may exit then.
+	LooksFirst bool
 	// Tracer may be nil.
 	Tracer trace.Tracer
 	// OnRecord is called for each record as it is sent to the bucket, so that replicas can
@@ -89,6 +92,8 @@ type Service struct {
 	trials      trials
 	guesses     *rate.Limiter
 	logFailover rate.Sometimes
+	// looking counts the bytes of the files that are being read back.
+	looking *semaphore.Weighted
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -106,7 +111,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, metrics: newMetrics(config.Metrics), nonce: wal.NewNonce(), logFailover: rate.Sometimes{Interval: time.Second},
-		guesses:    rate.NewLimiter(maxGuesses, maxGuesses),
+		guesses: rate.NewLimiter(maxGuesses, maxGuesses), looking: semaphore.NewWeighted(maxLookBytes),
 		committers: map[wal.Repo]*committer{}, outboxes: map[wal.Repo]*outbox{}, peersSwaps: estimate{firstWriteTime},
 	}
 	s.storage = bucket.Monitored(config.Bucket)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
@@ -24,12 +25,13 @@ var (
 type store struct {
 	config  *Config
 	metrics *metrics
+	looking *semaphore.Weighted
 	repo    wal.Repo
 	hedge   bucket.Option
 }
 
 func (s *Service) storeOf(repo wal.Repo, hedge bucket.Option) store {
-	return store{config: &s.config, metrics: &s.metrics, repo: repo, hedge: hedge}
+	return store{config: &s.config, metrics: &s.metrics, looking: s.looking, repo: repo, hedge: hedge}
 }
 
 // maxReads bounds those of one call of inParallel.

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -19,7 +20,7 @@ import (
 //   - Nobody swaps on a head that carries a record until that record is durable. So only the last record can be unwritten.
 //   - Whoever knows the record to be durable drops the bytes from the heads that it passes on, and only such a
 //     head, or a later one, gives the verdicts of that record.
-//   - The next version drops the bytes. A write that the store has confirmed is trusted, and is not read back.
+//   - The next version drops the bytes. It does not wait until the record has been read back (look.go).
 type swap struct {
 	attempt
 	old     Head
@@ -32,6 +33,8 @@ type swap struct {
 	head             Head
 	took, recordTook time.Duration
 	err, recordErr   error
+	// looked says that its files have been read back already.
+	looked bool
 }
 
 // swap begins one if anything is ready.
@@ -50,6 +53,7 @@ func (m *machine) swap() {
 	if a.empty() && (!m.announcer.keepsSwapping(m.contest) || !m.due(m.lastSwap.Add(minWriteTime))) {
 		return
 	}
+	m.lookBeforeLettingGo()
 	m.swapping = true
 	m.lastSwap = m.now
 	m.lastNonce = a.index.Nonce
@@ -88,9 +92,21 @@ func (w *swap) run(ctx context.Context, s store) {
 	w.head, w.took, w.err = s.swapIndex(ctx, w.old.Version, w.index)
 	beside.Wait()
 	s.count(&w.attempt, cmp.Or(w.err, w.recordErr))
+	if w.looked = s.config.LooksFirst && w.err == nil && w.recordErr == nil; w.looked {
+		deadline.Stop()
+		batches := w.batches
+		if w.carried != nil {
+			batches = append(slices.Clip(batches), w.carried)
+		}
+		w.err = s.lookFor(ctx, filesOf(s.repo, batches, w.page))
+	}
 }
 
 func (w *swap) apply(m *machine) {
+	if m.judging > 0 {
+		m.unanswered = w
+		return
+	}
 	m.swapping = false
 	switch b := w.carried; {
 	case b == nil:
@@ -116,6 +132,9 @@ func (w *swap) retry(m *machine, err error) {
 	m.waiting.written = slices.Concat(w.batches, m.waiting.written)
 	m.waiting.checkpoints = slices.Concat(w.checkpoints, m.waiting.checkpoints)
 	m.stale = true
+	if w.err == nil || fence.MayBeStop(w.err) { // It has landed, or may have, and no read may ever tell.
+		m.look(filesOf(m.repo, w.batches, w.page))
+	}
 	if errors.Is(err, wal.ErrLostIndex) {
 		m.fail(err)
 		return
@@ -162,6 +181,9 @@ func (w *swap) commit(m *machine) {
 	}
 	m.waiting.finish(result{head: head}, w.checkpoints...)
 	m.do(publish{head, added})
+	if !w.looked {
+		m.look(filesOf(m.repo, w.batches, w.page))
+	}
 }
 
 // Added is what one swap has linked: records with their appendices, and clients' packs that are stored apart from them.

@@ -25,7 +25,7 @@ func (r Repo) BegunKey() string { return r.key(0, Nonce{}, KindPage) }
 const NamePrefix = "names/"
 
 // NameKey is an empty key, which is written after a log's first swap and never deleted. So a listing can find a name whose index is lost.
-// A log that an older build began, or whose server died just then, gets it from the next sweep.
+// No entry is answered before then. A log that an older build began gets it from its next entry or sweep.
 func (r Repo) NameKey() string { return NamePrefix + string(r) }
 
 // ErasedPrefix begins each [Repo.ErasedKey].

@@ -70,8 +70,8 @@ type Proposal struct {
 	// Generation is the entry's, and Lead its push's.
 	Generation Generation
 	Lead       Position
-	// Packs is those that were uploaded for a push.
-	Packs []bucket.Link
+	// Uploads is the packs and ref tables that were stored for it.
+	Uploads []bucket.Link
 	// RecordsToFind is set only by a server of format 8, for a fork. They are its parent's, and may not have been written.
 	RecordsToFind []string
 	// Barrier is true of an entry that closes a generation. Whoever applies one acts on the
@@ -86,23 +86,34 @@ type Proposal struct {
 }
 
 func newProposal(e *Entry, data []byte) Proposal {
-	var (
-		lead  Position
-		packs []bucket.Link
-	)
+	var lead Position
 	if e.Push != nil {
 		lead = e.Push.Lead
-		for _, p := range e.Push.packs() {
-			packs = append(packs, p.Link)
-		}
 	}
 	records := slices.DeleteFunc(slices.Clone(e.Needs), func(key string) bool { return KindOf(key) != KindRecord })
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Packs: packs, RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Uploads: e.uploads(), RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
 		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil, format: e.Format,
 	}
+}
+
+// uploads leaves out derived files, without which a repository is whole.
+func (e *Entry) uploads() (links []bucket.Link) {
+	packs := e.Push.packs()
+	switch {
+	case e.Restore != nil:
+		packs, links = e.Restore.Packs, slices.DeleteFunc([]bucket.Link{e.Restore.Refs, e.Restore.Ancestors}, bucket.Link.IsZero)
+	case e.Repack != nil:
+		packs = e.Repack.Outputs
+	case e.Seal != nil:
+		packs = e.Seal.Outputs
+	}
+	for _, p := range packs {
+		links = append(links, p.Link)
+	}
+	return links
 }
 
 // Propose encodes an entry, in its own format, or else in the newest.

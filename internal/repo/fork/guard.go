@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
@@ -61,25 +63,29 @@ func (s *Service) isSafe(ctx context.Context, snap *replica.Snapshot, trustsHold
 func (s *Service) strikePinned(ctx context.Context, wanted usage, pins []wal.Membership,
 	read func(context.Context, wal.PinName) (wal.FileSet, error),
 ) (useful []wal.Membership, _ error) {
-	for _, m := range pins {
-		before := len(wanted[m.Pin.Owner].Keys)
-		if before == 0 {
+	// The fork's log has had each membership since before any of these reads, so they need no order.
+	var reads errgroup.Group
+	kept, enrolled := make([]wal.FileSet, len(pins)), make([]bool, len(pins))
+	for i, m := range pins {
+		if len(wanted[m.Pin.Owner].Keys) == 0 {
 			continue
 		}
-		// The fork's log has had the membership since before either read, so they need no order.
-		var kept wal.FileSet
-		done := make(chan error, 1)
-		go func() {
-			var err error
-			kept, err = read(ctx, m.Pin)
-			done <- err
-		}()
-		enrolled, err := s.isEnrolled(ctx, m)
-		if err := cmp.Or(<-done, err); err != nil {
-			return nil, err
-		}
-		if enrolled {
-			wanted.strike(m.Pin.Owner, kept)
+		reads.Go(func() (err error) {
+			kept[i], err = read(ctx, m.Pin)
+			return err
+		})
+		reads.Go(func() (err error) {
+			enrolled[i], err = s.isEnrolled(ctx, m)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	for i, m := range pins {
+		before := len(wanted[m.Pin.Owner].Keys)
+		if enrolled[i] && before > 0 {
+			wanted.strike(m.Pin.Owner, kept[i])
 		}
 		if len(wanted[m.Pin.Owner].Keys) < before {
 			useful = append(useful, m)

@@ -46,7 +46,7 @@ func (j *Job) Checkpoint(ctx context.Context, without ...string) error {
 		if snap.Base >= goal {
 			return nil
 		}
-		return checkpointer{j, ctx, snap.State}.install(without)
+		return checkpointer{j, ctx, snap.State, new([]bucket.Link)}.install(without)
 	})
 }
 
@@ -55,6 +55,8 @@ type checkpointer struct {
 	*Job
 	ctx   context.Context
 	state *wal.State
+	// uploads is the files that it has stored so far.
+	uploads *[]bucket.Link
 }
 
 func (c checkpointer) install(without []string) (err error) {
@@ -87,7 +89,7 @@ func (c checkpointer) install(without []string) (err error) {
 	if err != nil {
 		return err
 	}
-	installed, err := c.Replica.Install(c.ctx, s, made)
+	installed, err := c.Replica.Install(c.ctx, s, made, *c.uploads...)
 	if err == nil && !installed {
 		err = replica.ErrOvertaken
 	}
@@ -99,7 +101,13 @@ func (c checkpointer) newKey(kind wal.Kind) string {
 }
 
 func (c checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
-	return c.Upload(c.ctx, c.newKey(kind), scratch.SpoolOf(data))
+	return c.upload(kind, scratch.SpoolOf(data))
+}
+
+func (c checkpointer) upload(kind wal.Kind, content *scratch.Spool) (bucket.Link, error) {
+	link, err := c.Upload(c.ctx, c.newKey(kind), content)
+	*c.uploads = append(*c.uploads, link)
+	return link, err
 }
 
 func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, error) {
@@ -109,7 +117,7 @@ func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, erro
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	return c.Upload(c.ctx, c.newKey(wal.KindTable), table)
+	return c.upload(wal.KindTable, table)
 }
 
 // flushRefs returns tables that hold all the refs.

@@ -110,6 +110,61 @@ func TestForkThatLostItsPinIsMadeSafe(t *testing.T) {
 	}
 }
 
+func TestServerThatMissedAForksPurgeAndReturnStillMakesItSafe(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = time.Second
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		fork, unaware := parent.fork(child), w.start().on(child)
+		main = unaware.push("main", main, adding(blob(2, 10), main))
+		time.Sleep(time.Second)
+		restore := fork.backUp()
+		fork.destroy()
+		parent.gc()
+		restore()
+		fork.checkUnpinned()
+		main = unaware.push("main", main, adding(blob(3, 10), main))
+		parent.destroy()
+		w.checkForkWithLFS(child, main, 1)
+	})
+}
+
+func TestForkThatIsPurgedAndPutBackUnderAPushIsMadeSafe(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retain = 0
+		parent := w.start()
+		main := parent.pushWithLFS(1)
+		fork, unaware := parent.fork(child), w.start().on(child)
+		main = unaware.push("main", main, adding(blob(2, 10), main))
+		time.Sleep(time.Second)
+		restore := fork.backUp()
+		var paused, purging atomic.Bool
+		woken := make(chan struct{})
+		unaware.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			// A server that saw the purge would rightly say that the push's outcome is unknown.
+			if isWrite(call) || purging.Load() {
+				if !paused.Swap(true) {
+					fork.log(wal.Entry{Delete: &wal.Delete{}})
+					w.outliveDeletion()
+					purging.Store(true)
+					if !fork.gc().Purged {
+						t.Error("the fork was not purged")
+					}
+					parent.gc()
+					time.Sleep(time.Second) // Nothing else here takes any time.
+					restore()
+					close(woken)
+				}
+				<-woken
+			}
+			return apply()
+		})
+		main = unaware.push("main", main, adding(blob(3, 10), main))
+		parent.destroy()
+		w.checkForkWithLFS(child, main, 1)
+	})
+}
+
 func TestDeletedForkThatWasPutBackIsUndeletedWholeOrNotAtAll(t *testing.T) {
 	for _, name := range []wal.Repo{child, grandchild} {
 		for _, swept := range []bool{false, true} {
@@ -226,7 +281,7 @@ func TestForkIsPutBackAtEveryStepOfItsParentsLastCollection(t *testing.T) {
 	})
 }
 
-func TestLaterPushesToAForkCostNoMoreThanItsParents(t *testing.T) {
+func TestLaterPushesToAForkCostOnlyAReadOfItsPinAndItsMembership(t *testing.T) {
 	var reads, others []int64
 	for _, forked := range []bool{false, true} {
 		inWorld(t, func(w *world) {
@@ -253,7 +308,7 @@ func TestLaterPushesToAForkCostNoMoreThanItsParents(t *testing.T) {
 			reads, others = append(reads, mutable.Load()), append(others, rest.Load())
 		})
 	}
-	if reads[1] != reads[0] || others[1] != others[0] {
+	if reads[1] != reads[0]+2 || others[1] != others[0] {
 		t.Errorf("a push to the parent and one to the fork made %v reads of its index or of pins, and %v other requests", reads, others)
 	}
 }

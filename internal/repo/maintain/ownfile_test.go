@@ -3,11 +3,13 @@ package maintain
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
@@ -16,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // pushWithLook makes a large push through a server that has a fence, and calls before as it looks for the pack.
@@ -153,4 +156,82 @@ func TestPackIsPutBackOnlyBehindAStopOrAHoldAndOverNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each file that a collection links is dropped in turn, as the store confirms it.
+func TestFileOfUpkeepThatTheStoreDropsHoldsTheRepository(t *testing.T) {
+	kinds := map[wal.Kind]bool{}
+	for nth, dropped := int64(1), true; dropped; nth++ {
+		inWorld(t, func(w *world) {
+			s := w.startWith(func(_ *server, c *replica.Config) { c.Bucket = fence.New(fence.Config{Bucket: c.Bucket}) })
+			first := s.push("main", git.ID{}, adding(blob(1, 100)))
+			s.push("main", first, adding(blob(2, 100), first))
+			var (
+				writes atomic.Int64
+				kind   atomic.Value
+			)
+			s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+				err := apply()
+				required := []wal.Kind{wal.KindPack, wal.KindRecord, wal.KindTable, wal.KindHistory, wal.KindManifest, wal.KindMemory}
+				if call.Op == buckettest.Put && slices.Contains(required, wal.KindOf(call.Key)) && writes.Add(1) == nth {
+					kind.Store(wal.KindOf(call.Key))
+					return w.bucket.Delete(w.Context(), call.Key)
+				}
+				return err
+			})
+			_, err := s.GC(w.Context(), testRepo, Options{}, func(string) {})
+			s.client.Intercept(nil)
+			if dropped = kind.Load() != nil; !dropped {
+				return
+			}
+			kinds[kind.Load().(wal.Kind)] = true
+			if err == nil || !w.isHeld() {
+				w.Errorf("write %d, of a %s, is dropped: the collection gives %v, and the repository is held: %v", nth, kind.Load(), err, w.isHeld())
+			}
+		})
+	}
+	if !kinds[wal.KindPack] || !kinds[wal.KindTable] || !kinds[wal.KindRecord] {
+		t.Errorf("only %v were dropped", kinds)
+	}
+}
+
+func TestNoPushIsAcknowledgedBeforeItsLogHasASign(t *testing.T) {
+	inWorld(t, func(w *world) {
+		failing, first := w.start(), adding(blob(1, 100))
+		failing.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Put && call.Key == testRepo.NameKey() {
+				return bucket.ErrUnavailable
+			}
+			return apply()
+		})
+		if err := failing.tryPush("main", git.ID{}, first.id, first.objects...); !errors.Is(err, replica.ErrUnknown) {
+			w.Errorf("with no sign, the first push gives %v, want an unknown outcome", err)
+		}
+		failing.shutDown()
+		w.start().push("main", first.id, adding(blob(2, 100), first.id))
+		must(0, w.bucket.Delete(w.Context(), testRepo.IndexKey()))
+		if err := commit.CheckNamedLog(w.Context(), w.bucket, testRepo); !errors.Is(err, wal.ErrLostIndex) {
+			w.Errorf("after the second push, the loss of the index gives %v", err)
+		}
+	})
+}
+
+func TestPinThatTheStoreDropsBeforeAForksSwapIsMissed(t *testing.T) {
+	var err, errVerify error
+	inWorld(t, func(w *world) {
+		s := w.startWith(func(_ *server, c *replica.Config) { c.Bucket = fence.New(fence.Config{Bucket: c.Bucket}) })
+		s.push("main", git.ID{}, adding(blob(1, 100)))
+		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+			if call.Op == buckettest.Swap && call.Key == child.IndexKey() {
+				for _, o := range must(w.bucket.List(w.Context(), wal.MemberPrefix, "", 100)) {
+					must(0, w.bucket.Delete(w.Context(), o.Key))
+				}
+			}
+			return apply()
+		})
+		err = s.tryFork(w.Context(), child, s.state().Born)
+		s.client.Intercept(nil)
+		_, errVerify = w.start().Verify(w.Context(), child, func(string) {})
+	})
+	knownbug.ShowsIf(t, "some-dropped-writes-get-no-look", err == nil && errors.Is(errVerify, jobs.ErrDamaged), "a fork is acknowledged without its pin")
 }

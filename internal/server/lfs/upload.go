@@ -16,6 +16,8 @@ import (
 	"kedge.dev/kedge/internal/repo/access"
 )
 
+var errRemoved = errors.New("the object was removed from storage during its upload; try again")
+
 // upload stores an object. It passes through the disk, because nothing may
 // reach its key before all of it has been hashed.
 func (x *exchange) upload() error {
@@ -66,7 +68,7 @@ func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) 
 				return err
 			})
 		} else if errors.Is(bucket.Look(ctx, x.Bucket, add.Key.String()), bucket.ErrNotFound) {
-			err = refuse(http.StatusServiceUnavailable, "the object was removed from storage during its upload; try again")
+			err = refuse(http.StatusServiceUnavailable, "%v", errRemoved)
 		}
 		return wal.Entry{AddLFS: &add}, err
 	})
@@ -78,6 +80,8 @@ func (x *exchange) add(ctx context.Context, oid string, content *scratch.Spool) 
 		err = refuse(http.StatusConflict, "too many subjects have uploaded to this free name; create the repository first")
 	case verdict.Code != wal.Accepted:
 		err = replica.ErrOvertaken
+	case content.Len() > 0 && errors.Is(bucket.Look(ctx, x.Bucket, add.Key.String()), bucket.ErrNotFound):
+		err = replica.Unknown(errRemoved) // A rollback of the store, or a purge, has come between the write and the answer.
 	}
 	return add.Key, err
 }

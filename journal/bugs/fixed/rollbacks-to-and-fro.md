@@ -11,5 +11,5 @@
   Another read-back would only ask for two more rollbacks. One listing that showed both the index's version and the file would settle it, if listings were atomic. S3 does not promise that, and the two keys are far apart.
 - **Verdict:** An assumption of the guarantees, and no bug. Each rollback drops a confirmed write. The next reader misses the file, and `verify` names it.
 - **Tests at the time:** `TestFileLostBetweenTwoHistoriesIsMissed`. `TestRestoresToAndFroLoseOnlyAFileThatCameBackForItsReadBack` fails on a loss with any other course.
-- **Test:** `TestCommitterReadsBackNothingThatItHasWritten`.
+- **Test:** `TestCommitterReadsBackEachFileThatItHasWritten`.
 - **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.

@@ -7,5 +7,5 @@
 - **Cause:** The tests wrote the server's configuration after warming it up, and the committer's timer read that to list markers.
 - **Fix:** The tests' servers have a bucket that is replaced atomically. No assertion, seed or timing changed.
 - **Tests at the time:** `TestRestoresToAndFroLoseOnlyAFileThatCameBackForItsReadBack`, with the race detector.
-- **Test:** `TestCommitterReadsBackNothingThatItHasWritten`.
+- **Test:** `TestCommitterReadsBackEachFileThatItHasWritten`.
 - **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.

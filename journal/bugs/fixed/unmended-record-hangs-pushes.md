@@ -9,6 +9,6 @@
   If the bucket still does not give it back, the entry is refused before it is submitted, with the file's name. Pushes and uploads stop first, which leaves room for a dozen revocations.
   Nothing is remembered, so the first push after the store has recovered succeeds. An entry that was already waiting when the index filled up still times out.
 - **Tests at the time:** `TestPushesAreToldOfARecordThatNoWriteMends` in `maintain`.
-- **Test:** `TestCommitterReadsBackNothingThatItHasWritten`.
+- **Test:** `TestCommitterReadsBackEachFileThatItHasWritten`.
 - **Since then:** [A confirmed write is trusted](../../decisions/trusted-writes.md), so the checks against a rollback in mid-commit are gone, with their tests.
 - **Cost:** While the tail is seven eighths full, each push reads the index once more. Each refused push makes one write.

@@ -17,9 +17,10 @@ import (
 )
 
 // putBackLinked is the operator's answer to a commit that has met a restore. If a repository's index was as in the backup, its swap can
-// land after its files were removed. No server is sure to notice. What is promised is that kedge verify names each such file.
+// land after its files were removed. A record's writer stores it again. Any other file may stay lost, since upkeep keeps no bytes,
+// and the stop can come before a receiver has uploaded its pack again. What is promised is that kedge verify names each such file.
 //
-// So it puts back just those that verify names, of the files that the restore removed, which are in the store's folder undone. Any other
+// So it puts back just those that verify names, and never a record, of the files that the restore removed, which are in the store's folder undone. Any other
 // loss stays, and fails the run. So does one in the repositories that had moved on, where no such swap can land.
 func (k *strike) putBackLinked(undone string, moved []string) error {
 	ctx := k.lasting
@@ -39,7 +40,7 @@ func (k *strike) putBackLinked(undone string, moved []string) error {
 	}
 	removed := map[string][]string{}
 	for _, key := range before {
-		if _, isKept := slices.BinarySearch(now, key); !isKept && !slices.Contains(moved, string(wal.OwnerOf(key))) {
+		if _, isKept := slices.BinarySearch(now, key); !isKept && wal.KindOf(key) != wal.KindRecord && !slices.Contains(moved, string(wal.OwnerOf(key))) {
 			removed[string(wal.OwnerOf(key))] = append(removed[string(wal.OwnerOf(key))], key)
 		}
 	}
