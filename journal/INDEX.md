@@ -192,7 +192,8 @@
 
 #### Lost data
 
-1. [An upload that the store confirms and drops is acknowledged](bugs/open/completed-upload-is-not-looked-for.md)
+1. [A lifecycle rule that is added while servers run goes unseen](bugs/open/completed-upload-is-not-looked-for.md) (partly fixed)
+1. [Some writes that a rollback removes in mid-change get no look](bugs/open/some-dropped-writes-get-no-look.md) (partly fixed)
 
 #### Wrong answer
 
@@ -288,6 +289,7 @@
 1. [A cache evicted the only copy of a file that the bucket had lost](bugs/fixed/cache-evicts-the-only-copy.md)
 1. [The loop for upgrades lost a fork's default branch that is not UTF-8](bugs/fixed/carried-default-branch-not-utf8.md)
 1. [A client's retry passed for a new request](bugs/fixed/client-retry-takes-new-position.md)
+1. [A lifecycle rule that moves objects to a cloud tier was accepted](bugs/fixed/cloud-tier-rule-passes.md)
 1. [Eight connections that ended together let a write go unchecked](bugs/fixed/connections-closed-together-end-the-check.md)
 1. [A server on a copy of the bucket joined the live cluster](bugs/fixed/copied-bucket-joins.md)
 1. [The copy deleted a file of the audit trail that its source had lost](bugs/fixed/copy-deletes-a-lost-audit-file.md)
@@ -303,6 +305,7 @@
 1. [One push made a mistaken deletion permanent](bugs/fixed/delete-then-push.md)
 1. [A late deletion took work that came after its position](bugs/fixed/deletion-ignores-since.md)
 1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/fixed/deletion-outlasts-a-repair.md)
+1. [Pushes were acknowledged on top of a record that the store had dropped](bugs/fixed/dropped-record-is-acknowledged.md)
 1. [An export or a move leaves dropped values behind, and does not say so](bugs/fixed/dropped-values-left-behind-silently.md)
 1. [The empty file, pushed as a delta, made a repository that nobody could clone](bugs/fixed/empty-file-as-delta.md)
 1. [A swap that linked nothing began a new log over a lost index](bugs/fixed/empty-swap-begins-a-log-over-a-lost-one.md)
@@ -334,6 +337,7 @@
 1. [A request that its client had given up applied later, and undid newer work](bugs/fixed/late-requests.md)
 1. [A restore that its client had given up wiped the pushes that came after](bugs/fixed/late-restore.md)
 1. [After `git remote set-url`, a push succeeded without its LFS objects](bugs/fixed/lfs-after-set-url.md)
+1. [A new repository whose index was lost was called "not found"](bugs/fixed/lost-first-index-is-not-found.md)
 1. [A lost index and one push erased a repository from the backup](bugs/fixed/lost-index-erases-the-backup.md)
 1. [A lost data key was made anew, and then replaced the good one in the backup](bugs/fixed/lost-key-ends-webhooks-in-the-backup.md)
 1. [In a quiet repository, a request that may race never grew old](bugs/fixed/may-race-outlasts-its-time.md)

@@ -70,6 +70,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Entries that land late](decisions/late-entries.md)
 1. [Every change names a position, and the log judges it](decisions/late-requests-in-format-7.md)
 1. [A server with no peers announces at once, and reads less](decisions/lone-servers.md)
+1. [Each writer looks for its file after the swap](decisions/looking-after-the-swap.md)
 1. [The loop near its floor](decisions/loop-at-its-floor.md)
 1. [The merge queue is drawn by the log, and searches beside its chain](decisions/merge-queue.md)
 1. [A push of a few megabytes stays in memory, and takes three steps](decisions/modest-pushes.md)
