@@ -33,6 +33,8 @@ const siteRetain = 2 * time.Minute
 // requests, stop servers, and change the bucket by hand. So they outlast a redesign of what is inside a server.
 type site struct {
 	*testing.T
+	// rules, unless nil, gives the store's.
+	rules  func() bucket.Rules
 	bucket *buckettest.Memory
 	keys   *auth.Keys
 	token  string
@@ -102,9 +104,13 @@ func (s *site) startAmong(others peers) *node {
 
 func (s *site) startServing(others peers, serve func(*server, *node) *http.Server) *node {
 	n := &node{site: s, store: s.bucket.Client(), conns: make(chan net.Conn), closed: make(chan struct{})}
+	var store bucket.Bucket = n.store
+	if s.rules != nil {
+		store = ruled{n.store, s.rules}
+	}
 	inner := &server{
 		Config:  Config{Keys: s.keys, Retain: siteRetain, Now: time.Now, Log: slog.New(slog.DiscardHandler)},
-		metrics: prometheus.NewRegistry(), bucket: bucket.Monitored(n.store),
+		metrics: prometheus.NewRegistry(), bucket: bucket.Monitored(store),
 		dataKey: datakey.Random(), cache: must(cache.Open(s.TempDir(), 0)),
 	}
 	inner.flow = flow.New(flow.Config{

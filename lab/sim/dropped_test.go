@@ -37,7 +37,8 @@ func (r *referee) dropLocked(written string) {
 	if d.key == "" && strings.HasPrefix(written, repo.DataPrefix()) && wal.KindOf(written) == d.kind {
 		d.key = written
 	}
-	if d.isGone = d.key != "" && r.named[d.key]; d.isGone {
+	if d.key != "" && r.named[d.key] {
+		d.isGone = true
 		d.data, _, _ = r.w.bucket.Get(context.Background(), d.key, bucket.Absent)
 		must(0, r.w.bucket.Delete(context.Background(), d.key))
 	}

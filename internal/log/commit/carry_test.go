@@ -188,7 +188,8 @@ func TestCommitterReadsBackEachFileThatItHasWritten(t *testing.T) {
 		defer mu.Unlock()
 		total := 0
 		for _, o := range must(w.bucket.List(w.Context(), testRepo.DataPrefix(), "", 1000)) {
-			if total += reads[o.Key]; reads[o.Key] == 0 {
+			total += reads[o.Key]
+			if reads[o.Key] == 0 {
 				w.Errorf("%s is not read", o.Key)
 			}
 		}

@@ -173,7 +173,8 @@ func TestOneWrongAnswerToALookHoldsNothing(t *testing.T) {
 		for range 3 {
 			s.submit(newProposal())
 		}
-		if time.Sleep(time.Second); w.isHeld() {
+		time.Sleep(time.Second)
+		if w.isHeld() {
 			w.Error("the repository is held")
 		}
 	})

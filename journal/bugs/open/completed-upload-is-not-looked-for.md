@@ -7,4 +7,4 @@
 - **Cause:** Nothing looked for an LFS object once the store had confirmed it. And lifecycle rules are read only as a server starts, and only if its credentials may read them.
 - **Fix:** An upload [looks for its object](../fixed/dropped-record-is-acknowledged.md) before its answer.
 - **Left:** A rule that is added later goes unseen. That was not reached.
-- **Test:** `TestLFSUploadThatTheStoreHasDroppedIsNotAcknowledged`. The rules have none.
+- **Test:** `TestLFSUploadThatTheStoreHasDroppedIsNotAcknowledged`. `TestLifecycleRuleThatIsAddedLaterIsSeen` is expected to fail.
