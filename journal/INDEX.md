@@ -212,7 +212,6 @@
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
 1. [A large push waits for a disk that has just stalled](bugs/open/push-hangs-on-a-stalled-disk.md) (partly fixed)
-1. [A server that can read the bucket but not write it stops waiting landings](bugs/open/server-that-cannot-write-stops-queues.md)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise

@@ -115,7 +115,9 @@ func TestPassedChangeLandsThoughTheFirstServerCannotWrite(t *testing.T) {
 	if !lands(true) {
 		t.Fatal("the change does not land on a sound cluster")
 	}
-	knownbug.ShowsIf(t, "server-that-cannot-write-stops-queues", !lands(false), "it still waits after ten minutes")
+	if !lands(false) {
+		t.Error("the change still waits after ten minutes")
+	}
 }
 
 // Each commit has a branch of its own, so that only the log is raced for.
