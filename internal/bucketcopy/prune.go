@@ -99,7 +99,7 @@ func (p *pruning) run(ctx context.Context, last []uint64) (next []uint64, err er
 		}
 		for _, k := range page {
 			// No server deletes these yet, so the source has lost them.
-			isLost := wal.RevokesAt(k.key, time.Now()) || (prefixAmong(ofTrail, k.key) != "" && !term.IsOver(k.key))
+			isLost := wal.RevokesAt(k.key, time.Now()) || (prefixAmong(ofTrail, k.key) != "" && !term.IsOver(k.key) && !term.MayBeSwept(k.key))
 			if k.from.Key != "" || isLost {
 				continue
 			}

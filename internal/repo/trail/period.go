@@ -56,7 +56,8 @@ func SetPeriod(ctx context.Context, b bucket.Bucket, period time.Duration) error
 type Term struct {
 	period time.Duration
 	// now is zero if the bucket's period or its age counter cannot be read.
-	now wal.Tick
+	now   wal.Tick
+	swept wal.Tick
 }
 
 // counterLag is more than the stored counter is behind a sweeper's time.
@@ -72,8 +73,12 @@ func ReadTerm(ctx context.Context, b bucket.Bucket) (Term, error) {
 	if errors.Is(err, errBadPeriod) || errors.Is(err, bucket.ErrNotFound) {
 		return Term{}, nil
 	}
+	var swept wal.Tick
+	if err == nil {
+		swept, _, err = readSwept(ctx, b)
+	}
 	mark, _ := age.MarkOf(counter)
-	return Term{period, mark.Value}, err
+	return Term{period, mark.Value, swept}, err
 }
 
 func (t Term) left(key string) (_ time.Duration, isKnown bool) {
@@ -87,10 +92,10 @@ func (t Term) IsOver(key string) bool {
 	return isKnown && left < 0
 }
 
-// IsRunning reports whether it is known that no sweep under the present period has deleted a file.
+// IsRunning reports whether it is known that no sweep has deleted a file.
 func (t Term) IsRunning(key string) bool {
 	left, isKnown := t.left(key)
-	return isKnown && left > counterLag
+	return isKnown && left > counterLag && !t.MayBeSwept(key)
 }
 
 // Sweep deletes the files that have had their time, by both the age counter and the store's clock, which has reached storeTime.
@@ -118,7 +123,10 @@ func (k Keeper) sweep(ctx context.Context, prefix string, storeTime time.Time) (
 		for _, o := range due {
 			keys, notes, deletedBytes = append(keys, o.Key), append(notes, noteOf(o.Key)), deletedBytes+o.Size
 		}
-		if len(keys) > 0 && prefix == Prefix {
+		if len(keys) > 0 && k.Replicas.Format() >= wal.Format10 {
+			err = noteSwept(ctx, k.Bucket, keys)
+		}
+		if len(keys) > 0 && prefix == Prefix && err == nil {
 			err = k.Bucket.Delete(ctx, notes...)
 		}
 		if len(keys) > 0 && err == nil {
