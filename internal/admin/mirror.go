@@ -227,7 +227,7 @@ func (m *Mirror) run(ctx context.Context, force bool, attempt func(context.Conte
 		return m.inCache(ctx, func(ctx context.Context) error {
 			if m.Other != nil && !m.Push && !m.ofMany {
 				hasMoved := func(ctx context.Context) (bool, error) {
-					hasEnded, err := m.sender.remote.hasEndedMirror(ctx, m.Repo)
+					hasEnded, err := m.sender.remote.hasEndedMirror(ctx, m.Repo, force)
 					return hasEnded && !force, err
 				}
 				if err := m.sender.remote.carrySuspension(ctx, m.from.kedge, m.Repo, hasMoved, m.Progress); err != nil {

@@ -70,7 +70,7 @@ func (r *Remote) Mirrors(prefix string, o MirrorOptions, report func(done Mirror
 // Start begins a pass for each repository that has changed, and is not in one. It does not wait for them, so a slow one holds up no other.
 // It returns how many the source has.
 func (a *Mirrors) Start(ctx context.Context, force bool) (int, error) {
-	listed, err := a.start(ctx, func(m *Mirror) (Mirrored, error) { return m.Pass(ctx, force) })
+	listed, err := a.start(ctx, force, func(m *Mirror) (Mirrored, error) { return m.Pass(ctx, force) })
 	if err != nil {
 		return listed, err
 	}
@@ -146,7 +146,7 @@ func (a *Mirrors) Finish(ctx context.Context, force bool) (int, error) {
 	} else if !grant.Allows(a.prefix+"*", auth.Read) {
 		return 0, fmt.Errorf("--other-token covers only %s, and not all of %s*; finish those by name, or use another token", joinSome(grant.Repos), a.prefix)
 	}
-	listed, err := a.start(ctx, func(m *Mirror) (Mirrored, error) { return m.Finish(ctx, force) })
+	listed, err := a.start(ctx, force, func(m *Mirror) (Mirrored, error) { return m.Finish(ctx, force) })
 	a.Wait()
 	if err != nil {
 		return listed, err
@@ -197,7 +197,7 @@ func (a *Mirrors) mirror(repo wal.Repo) (*Mirror, error) {
 	return m, err
 }
 
-func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error)) (count int, err error) {
+func (a *Mirrors) start(ctx context.Context, force bool, pass func(*Mirror) (Mirrored, error)) (count int, err error) {
 	began := time.Now()
 	var (
 		owner   string
@@ -207,7 +207,7 @@ func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error
 		count++
 		one := a.begin(listed, began)
 		if listed.Name.Owner() != owner { // A suspension moves no repository's log, so each listing asks.
-			owner, carried = listed.Name.Owner(), a.carrySuspension(ctx, listed.Name)
+			owner, carried = listed.Name.Owner(), a.carrySuspension(ctx, listed.Name, force)
 		}
 		carried := carried
 		if one == nil {
@@ -240,9 +240,9 @@ func (a *Mirrors) start(ctx context.Context, pass func(*Mirror) (Mirrored, error
 }
 
 // carrySuspension begins that for a repository's owner, and returns what waits for it.
-func (a *Mirrors) carrySuspension(ctx context.Context, repo wal.Repo) func() error {
+func (a *Mirrors) carrySuspension(ctx context.Context, repo wal.Repo, force bool) func() error {
 	carried := sync.OnceValue(func() error {
-		hasMoved := func(ctx context.Context) (bool, error) { return a.hasMoved(ctx, repo.Owner()) }
+		hasMoved := func(ctx context.Context) (bool, error) { return a.hasMoved(ctx, repo.Owner(), force) }
 		return a.watchdog.guard(a.remote).carrySuspension(ctx, a.watchdog.guard(a.options.Other), repo, hasMoved, a.options.Progress)
 	})
 	a.passes.Go(func() error {
@@ -258,13 +258,13 @@ func (a *Mirrors) carrySuspension(ctx context.Context, repo wal.Repo) func() err
 }
 
 // hasMoved reports whether the mirror of each of an owner's repositories has ended. One that has been seen to is not asked about again.
-func (a *Mirrors) hasMoved(ctx context.Context, owner string) (bool, error) {
+func (a *Mirrors) hasMoved(ctx context.Context, owner string, force bool) (bool, error) {
 	errMoving := errors.New("it is still being copied")
 	err := a.eachUnder(ctx, a.options.Other, max(a.prefix, owner+"/"), func(listed browse.Listed) error {
 		if _, known := a.moved.Load(listed.Name); known {
 			return nil
 		}
-		hasEnded, err := a.watchdog.guard(a.remote).hasEndedMirror(ctx, listed.Name)
+		hasEnded, err := a.watchdog.guard(a.remote).hasEndedMirror(ctx, listed.Name, force)
 		if err != nil || !hasEnded {
 			return cmp.Or(err, errMoving)
 		}

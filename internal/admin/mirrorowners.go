@@ -42,8 +42,8 @@ func (r *Remote) carrySuspension(ctx context.Context, from *Remote, repo wal.Rep
 	})
 }
 
-// hasEndedMirror reports whether a name here has had a mirror, and has no active one.
-func (r *Remote) hasEndedMirror(ctx context.Context, repo wal.Repo) (bool, error) {
+// hasEndedMirror reports whether a name here has had a mirror, and has no active one. Force copies a deleted one again.
+func (r *Remote) hasEndedMirror(ctx context.Context, repo wal.Repo, force bool) (bool, error) {
 	described, err := r.Describe(ctx, string(repo))
 	if err != nil && !isNotFound(err) {
 		return false, err
@@ -52,7 +52,7 @@ func (r *Remote) hasEndedMirror(ctx context.Context, repo wal.Repo) (bool, error
 		return m.State == wal.MirrorFinished, nil
 	}
 	name, _, err := r.name(ctx, repo)
-	return len(name.EndedMirrors) > 0, err
+	return len(name.EndedMirrors) > 0 && !force, err
 }
 
 // hasSuspended reports whether a repository's owner is suspended. A token that may not ask is told so when it reads the repository.

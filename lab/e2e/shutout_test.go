@@ -390,4 +390,8 @@ func TestMirrorCarriesNoSuspensionOfAnOwnerThatHasMoved(t *testing.T) {
 		t.Errorf("an owner that has moved is shown as: %s", shown)
 	}
 	checkSays(t, administer(t, c, "owner", "show", "globex"), "globex is suspended")
+
+	administer(t, c, "repo", "delete", "acme/web") // The move was only a trial.
+	mirror("*", "--force")
+	checkSays(t, administer(t, c, "owner", "show", "acme"), "acme is suspended")
 }
