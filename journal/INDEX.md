@@ -53,6 +53,7 @@
 1. [Thousands of pushes a second, on separate machines](measurements/rates.md)
 1. [Where the slow loops' time goes, and one place that hedges](measurements/slow-loops.md)
 1. [The loop at the end of format 9](measurements/the-loop-at-the-end-of-format-9.md)
+1. [What the first fixes of format 10 cost the loop](measurements/what-format-10-costs.md)
 
 #### Refs and objects
 
@@ -953,6 +954,7 @@
 1. [Clones were held to a tenth of an idle server's link](bugs/fixed/link-held-at-its-floor.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
 1. [A long export from the backup ended the copying](bugs/fixed/long-export-ends-the-backup.md)
+1. [A longer audit period failed every pass of the backup](bugs/fixed/longer-audit-period-fails-every-backup.md)
 1. [Three losses raised no alarm](bugs/fixed/loss-raises-no-alarm.md)
 1. [After one table of LFS objects was lost, the rescue exported nothing](bugs/fixed/lost-lfs-table-stops-every-export.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
