@@ -34,6 +34,8 @@ type tracking struct {
 	oids  map[git.ID]string
 	// newTrees has those that have been read.
 	newTrees map[git.ID]bool
+	// ownBases has, for some new commits, the stored one that their first parents lead to.
+	ownBases map[git.ID]git.ID
 }
 
 // A side is one folder of a commit. Its tree is zero if there is none, or if the commit keeps its objects elsewhere.
@@ -44,7 +46,7 @@ type side struct {
 
 // addNewlyTracked adds such pointers to the new ones, and returns a path of each.
 func (a *Addition) addNewlyTracked(ctx context.Context) (map[git.ID]string, error) {
-	t := &tracking{Addition: a, ctx: ctx, sides: map[git.ID]side{}, oids: map[git.ID]string{}, newTrees: map[git.ID]bool{}}
+	t := &tracking{Addition: a, ctx: ctx, sides: map[git.ID]side{}, oids: map[git.ID]string{}, newTrees: map[git.ID]bool{}, ownBases: map[git.ID]git.ID{}}
 	bases, err := t.bases()
 	mayTrack := a.HasRules || len(a.Pointers) > 0
 	for i := 0; err == nil && !mayTrack && i < len(bases); i++ { // Nothing that is new shows the removal of a .lfsconfig.
@@ -57,13 +59,47 @@ func (a *Addition) addNewlyTracked(ctx context.Context) (map[git.ID]string, erro
 	all := map[git.ID]string{}
 	for i := 0; err == nil && i < len(commits); i++ {
 		var paths map[git.ID]string
-		paths, err = t.trackedOnlyIn(commits[i], bases)
+		if err = t.putOwnFirst(commits[i], bases); err == nil {
+			paths, err = t.trackedOnlyIn(commits[i], bases)
+		}
 		maps.Copy(all, paths)
 	}
 	for pointer := range all {
 		a.Pointers[pointer] = t.oids[pointer]
 	}
 	return all, err
+}
+
+// putOwnFirst moves to the front the base that a commit's first parents lead to. The comparison with
+// that one nearly always leaves nothing to look for in the others, whose rules may differ for every path.
+func (t *tracking) putOwnFirst(id git.ID, bases []git.ID) error {
+	var walked []git.ID
+	for !id.IsZero() && len(bases) > 1 {
+		if base, known := t.ownBases[id]; known {
+			id = base
+			break
+		}
+		if isNew, err := t.IsNew(id); err != nil {
+			return err
+		} else if !isNew {
+			break
+		}
+		commit, err := t.commit(id)
+		if err != nil {
+			return err
+		}
+		walked, id = append(walked, id), git.ID{}
+		if len(commit.Parents) > 0 {
+			id = commit.Parents[0]
+		}
+	}
+	for _, commit := range walked {
+		t.ownBases[commit] = id
+	}
+	if i := slices.Index(bases, id); i > 0 {
+		bases[0], bases[i] = bases[i], bases[0]
+	}
+	return nil
 }
 
 // commitsToCompare returns the new tips, and each other new commit that tracks a stored pointer which its first parent does not.
@@ -144,7 +180,7 @@ func (t *tracking) step(steps int) error {
 		return refuse(AllUpdates, "the change applies new rules of Git LFS to too many files for their objects to be checked; "+
 			"send fewer commits at a time, or give the option %s", AllowMissingLFSOption)
 	}
-	return t.spend(t.ctx, len(t.sides)+len(t.oids)+len(t.newTrees)/4)
+	return t.spend(t.ctx, len(t.sides)+len(t.oids)+len(t.ownBases)+len(t.newTrees)/4)
 }
 
 func (t *tracking) keepsElsewhere(id git.ID) (bool, error) {

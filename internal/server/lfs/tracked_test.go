@@ -118,3 +118,29 @@ func TestLandingsThatRaceCannotTrackAPointerBetweenThem(t *testing.T) {
 		}
 	}
 }
+
+func TestManyBranchesFromBothSidesOfAnOldRuleAreTaken(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{})
+	work, remote := c.Init(t), c.Servers[0].Remote("acme/web")
+	work.Commit(map[string]string{"leaf/a": "1", "leaf/b": "2", "leaf/c": "3", "old": tracked, "new": tracked + "*.sh eol=lf\n"})
+	id := func(path string) string { return work.Git("rev-parse", "HEAD:"+path) }
+	huge := repeated(work.Repo, id("leaf"), 5)
+	commit := func(rules, note string, parent ...string) string {
+		entries := fmt.Sprintf("040000 tree %s\ta\n100644 blob %s\t.gitattributes\n100644 blob %s\t%s\n", huge, id(rules), id("leaf/a"), note)
+		tree := strings.TrimSpace(string(work.Pipe([]byte(entries), "mktree")))
+		return work.Git(append([]string{"commit-tree", "-m", "m", tree}, parent...)...)
+	}
+	bases := map[string]string{"old": commit("old", "note")}
+	bases["new"] = commit("new", "note", "-p", bases["old"])
+	work.Git("push", "-o", "allow-missing-lfs", remote, bases["new"]+":refs/heads/main")
+	push := []string{"push", remote}
+	for i := range 40 {
+		rules := []string{"old", "new"}[i%2]
+		push = append(push, fmt.Sprint(commit(rules, fmt.Sprint("note", i), "-p", bases[rules]), ":refs/heads/topic", i))
+	}
+	// A new pointer has every branch compared.
+	put(t, c.Servers[0], c.Token, "acme/web", "present", http.StatusOK)
+	work.Git("checkout", "--orphan", "pointer")
+	work.Git(append(push, work.Commit(map[string]string{"x.bin": pointerTo("present")}).String()+":refs/heads/pointer")...)
+}
