@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -20,6 +21,7 @@ func (w *world) fenced() *server {
 	s.config.Bucket = fence.New(fence.Config{Bucket: s.config.Bucket})
 	s.submit(newProposal())
 	time.Sleep(time.Second)
+	synctest.Wait() // Its look has read the server's fault, which the caller may now set.
 	return s
 }
 
