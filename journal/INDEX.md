@@ -154,6 +154,7 @@
 1. [The final check of format 9](reviews/final-check-of-format-9.md)
 1. [The drills and the known bugs on the final build](reviews/final-drills.md)
 1. [The final build against its promises](reviews/final-promises.md)
+1. [The first independent checks of the round on bugs](reviews/first-checks-of-format-10.md)
 1. [What an independent check found in flow control](reviews/flow-checked.md)
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
@@ -219,6 +220,7 @@
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
+1. [A pass of the backup succeeds though an audit file was harmed before it was copied](bugs/open/backup-passes-a-damaged-audit-file.md)
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
