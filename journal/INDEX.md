@@ -920,6 +920,7 @@
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [On a full store, `gc --bucket` took 12 s to fail](bugs/fixed/gc-fails-slowly-on-a-full-store.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
+1. [A gc could make a file impossible to collect or purge](bugs/fixed/gc-makes-a-file-unpurgeable.md)
 1. [`kedge repo gc` wrote no notes for the LFS objects of a repository that was undeleted](bugs/fixed/gc-notes-only-the-living.md)
 1. [The Go client could not send a bundle](bugs/fixed/go-client-cannot-restore.md)
 1. [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bugs/fixed/held-blob-damaged.md)
@@ -960,6 +961,7 @@
 1. [Three losses raised no alarm](bugs/fixed/loss-raises-no-alarm.md)
 1. [After one table of LFS objects was lost, the rescue exported nothing](bugs/fixed/lost-lfs-table-stops-every-export.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
+1. [Over 1,024 packs of large blobs could make every gc fail](bugs/fixed/many-large-packs-fail-every-gc.md)
 1. [An overload of many repositories is not refused](bugs/fixed/many-repositories-get-no-refusal.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
 1. [A mirror could not follow a change of hash, and forgot an empty repository's](bugs/fixed/mirror-and-the-other-hash.md)

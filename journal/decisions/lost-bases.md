@@ -35,6 +35,8 @@ The bytes of a lost base have to be in the segment once, since clones need them.
 - **That a pack of large blobs can be replaced by deltas, like any other.** A rival's seal or a merge may move it to the front before that is logged, ahead of the heirs. The repack now names the next ordinary pack too, so such a move breaks its run.
   Without that, `TestBaseThatIsTurnedRoundStaysBehindItsHeir` finds a delta whose base no earlier pack has.
 - **That step 3 would do.** It leaves a pack that another job has claimed, and one story in eight then kept both copies.
+- **That a collection could undo step 4 on its usual budget.** That goes by the slimmed size, and [a file could not be purged](../bugs/fixed/gc-makes-a-file-unpurgeable.md).
+  A cap on the deltas that step 4 rests on one base was not built: it does not see those of earlier runs, so each `gc` would add more.
 - **That small pushes show the fault.** A fold searches them, and turns the deltas itself. The tests have folds that only copy, as a push of 16 MiB is never folded.
 
 ## On real histories

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/prune"
@@ -18,6 +20,8 @@ import (
 const (
 	// A pack keeps nearly all its deltas if no more than one part in thinGarbageShare is taken from it.
 	thinGarbageShare = 8
+	// To make a delta again takes up to remakeRatio times its object's size: for its chain, and those of the bases that it tries.
+	remakeRatio = 16
 )
 
 // A keeper writes what a collection keeps of some packs, each object in the place of the pack that had it.
@@ -35,6 +39,8 @@ type keeper struct {
 	stagedFiles []*pack.File
 	// isBoundless says that it may cost anything.
 	isBoundless bool
+	// remakeBytes is work that each copy may do beyond its usual budget.
+	remakeBytes int64
 }
 
 // A part is what is kept of the packs from start up to end.
@@ -63,7 +69,7 @@ func (j *job) newKeeper(ctx context.Context, snap *replica.Snapshot, list prune.
 
 // keep logs the selected objects of the inputs. If their deltas are too costly to make again, it keeps the bases too, though they are garbage.
 func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
-	k.parts = k.cut(objects)
+	k.parts = k.cut(objects, 0)
 	if err := k.awaitRoom(min(objects.Bytes(), 2*k.stagedPackBytes)); err != nil {
 		return 0, err
 	}
@@ -72,6 +78,9 @@ func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
 		k.Progressf("Making costly deltas again, which may take much time and space")
 		k.drafts, k.budget, k.isBoundless = nil, rewrite.NewBudget(boundlessBytes, 0), true
 		err = k.writeParts()
+	}
+	if errors.Is(err, rewrite.ErrCostly) {
+		err = k.copyByWholeSizes(objects)
 	}
 	if k.startsAgain(err) {
 		garbage, err = k.writeWithBases()
@@ -88,17 +97,46 @@ func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
 	return garbage, err
 }
 
+// copyByWholeSizes copies what is not logged, on a budget that goes by the sizes that its deltas stand for.
+// Upkeep may have made them of whole files, on a budget for those. What they take now would not pay to undo that.
+func (k *keeper) copyByWholeSizes(objects prune.Selection) (err error) {
+	first := k.parts[k.logged].start
+	if k.remakeBytes, err = workToRemake(k.ctx, objects.Slice(first, len(k.base.Packs)).All()); err != nil {
+		return err
+	}
+	if k.remakeBytes <= rewrite.AmpleWorkBytes { // It has had that much.
+		return rewrite.ErrCostly
+	}
+	k.Progressf("Making the deltas again whose bases are dropped")
+	k.drafts, k.copies, k.losesBases = nil, true, true
+	k.parts = append(k.parts[:k.logged], k.cut(objects, first)...)
+	return k.writeParts()
+}
+
+// workToRemake returns enough work to make all the deltas among some objects again.
+func workToRemake(ctx context.Context, objects iter.Seq2[pack.Object, error]) (bytes int64, _ error) {
+	for o, err := range cost.Each(ctx, objects) {
+		if err != nil {
+			return 0, err
+		}
+		if o.Depth > 0 && o.Type == git.TypeBlob {
+			bytes += remakeRatio * o.Size
+		}
+	}
+	return bytes, nil
+}
+
 // partBytes caps a part, unless one pack's share has more.
 func (k *keeper) partBytes() int64 { return min(k.stagedPackBytes, k.draftBytes()) }
 
-// cut returns parts that are not empty. None reaches over a pack that stays, since that may need its first objects, and its last that pack.
-func (k *keeper) cut(objects prune.Selection) (parts []part) {
+// cut returns parts that are not empty, from the first'th pack on. None reaches over a pack that stays, since that may need its first objects, and its last that pack.
+func (k *keeper) cut(objects prune.Selection, first int) (parts []part) {
 	packs, limitBytes := k.base.Packs, k.partBytes()
 	if k.copies {
 		limitBytes = min(limitBytes, k.largeBytes())
 	}
 	var end int
-	for start := 0; start < len(packs); start = max(end, start+1) {
+	for start := first; start < len(packs); start = max(end, start+1) {
 		var total int64
 		for end = start; end < len(packs) && k.condemned[end]; end++ {
 			bytes := objects.Slice(end, end+1).Bytes()
@@ -201,7 +239,7 @@ func (k *keeper) copySideBySide(parts []part) error {
 	for i, p := range parts {
 		k.turnTo(p)
 		copies[i] = k.jobFor(p.All(), p.Len())
-		copies[i].Budget = k.config.NewBudget(sum(sizes(k.base.Packs[p.start:p.end])), rewrite.AmpleWorkBytes)
+		copies[i].Budget = k.config.NewBudget(sum(sizes(k.base.Packs[p.start:p.end])), rewrite.AmpleWorkBytes+k.remakeBytes)
 		if k.isBoundless {
 			copies[i].Budget = rewrite.NewBudget(boundlessBytes, 0)
 		}
@@ -265,6 +303,6 @@ func (k *keeper) writeWithBases() (garbage int, _ error) {
 	garbage += kept.Len()
 	k.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", garbage)
 	k.losesBases = false
-	k.parts = append(k.parts[:k.logged], k.cut(kept)...)
+	k.parts = append(k.parts[:k.logged], k.cut(kept, 0)...)
 	return garbage, k.writeParts()
 }

@@ -31,6 +31,13 @@ func debtOf(packs []*wal.Pack) (d debt) {
 
 func (d debt) isBelow(other debt) bool { return slices.Compare(d[:], other[:]) < 0 }
 
+// advances reports whether a merge lessens the debt. One that takes in packs of large blobs is planned because packs are too many,
+// and need only make them fewer: it mostly copies, and so leaves an ordinary pack among them to be searched again.
+func advances(inputs, outputs []*wal.Pack) bool {
+	takesLargeBlobs := len(withoutLargeBlobPacks(inputs)) < len(inputs)
+	return debtOf(outputs).isBelow(debtOf(inputs)) || (takesLargeBlobs && len(outputs) < len(inputs))
+}
+
 // advance makes a merge that was planned, unless it turns out not to lessen the debt.
 func (m merger) advance(ctx context.Context, snap *replica.Snapshot, r *repack) error {
 	r.mustAdvance = true

@@ -113,7 +113,7 @@ func (w *rewriter) logRepack() error {
 		at := cmp.Or(d.newest, newest(w.base, w.inputs))
 		w.outputs[i] = &wal.Pack{Repacked: true, Newest: at, LargeBlobs: d.largeBlobs, Verbatim: d.verbatim, Reversed: d.reversed, Sealing: d.sealing}
 	}
-	if w.mustAdvance && !debtOf(w.outputs).isBelow(debtOf(w.rewritten())) {
+	if w.mustAdvance && !advances(w.rewritten(), w.outputs) {
 		return errNoProgress
 	}
 	defer func() { w.Replica.Withdraw(w.intended) }()

@@ -132,7 +132,11 @@ func (c collector) draftWithheld(ctx context.Context, space *scratch.Space, job 
 	job.Budget = c.config.NewBudget(storedBytes, rewrite.AmpleWorkBytes)
 	if d.Spool, err = space.Produce(write); errors.Is(err, rewrite.ErrCostly) {
 		job.Verbatim, job.LosesBases = true, true
-		if job.Budget = c.config.NewBudget(storedBytes, rewrite.AmpleWorkBytes); c.config.OwnMachine {
+		var remakeBytes int64
+		if remakeBytes, err = workToRemake(ctx, job.Forms); err != nil {
+			return d, err
+		}
+		if job.Budget = c.config.NewBudget(storedBytes, rewrite.AmpleWorkBytes+remakeBytes); c.config.OwnMachine {
 			job.Budget = rewrite.NewBudget(boundlessBytes, 0)
 		}
 		d.Spool, err = space.Produce(write)

@@ -404,9 +404,11 @@ func adding(file object, parents ...git.ID) change {
 	return c
 }
 
-func packOf(objects []object) []byte {
+func packOf(objects []object) []byte { return packAtLevel(objects, zlib.NoCompression) }
+
+func packAtLevel(objects []object, level int) []byte {
 	out := bytes.NewBuffer(pack.AppendPackHeader(nil, len(objects)))
-	stream := must(zlib.NewWriterLevel(out, zlib.NoCompression)) // One for all: it takes a megabyte.
+	stream := must(zlib.NewWriterLevel(out, level)) // One for all: it takes a megabyte.
 	for _, o := range objects {
 		h, data := pack.Header{Kind: pack.Kind(o.kind)}, o.body
 		if o.base != nil {
