@@ -32,7 +32,10 @@ They read most of the tests that the fixes had changed. The counts of reads and 
 
 Of 273 scripts of bugs that were fixed earlier, 271 held at 4a5d0dea. `v0-deepen-whole` shows, as it does on 81d06a91. `purge-never-ends-after-an-old-undelete` failed before it had staged anything.
 
-The first rehearsal of CI, at eb203587, failed. A test had been put back twice, so its package did not build. Three tests asserted what fixes had changed, and one raced on its own counter. The second, at a256941c, failed for four tests that set a fault while a look could read it.
+The first rehearsal of CI, at eb203587, failed. A test had been put back twice, so its package did not build. Three tests asserted what fixes had changed, and one raced on its own counter. The second, at a256941c, failed for four tests that set a fault while a look could read it, and for two faults of the simulation's own:
+
+- Six seeds, such as 795, wanted a hold for a record that was never dropped. The simulation had chosen the first that was written, whose swap lost. It now drops the first that the log links.
+- In seed 524561 a push took 22 s. Its base expired and was collected meanwhile, and a restore brought it back just before the refusal arrived. The referee looked only at both ends. It now excuses a base that has expired at some index in between.
 
 ## Leads that nobody has run
 

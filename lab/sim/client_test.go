@@ -47,6 +47,8 @@ type attempt struct {
 	// brings is the new commit, if any, and leansOn the old one that is needed.
 	brings  *change
 	leansOn git.ID
+	// baseLapsed says that leansOn expired while the push was under way. A restore may have brought it back since.
+	baseLapsed bool
 
 	acceptedAt, refusedAt wal.Position
 	// record is the key of the one in which it was accepted.
@@ -194,6 +196,9 @@ func (c *client) push(s *server, a *attempt) error {
 	r.mu.Lock()
 	r.attempts[a.name] = a
 	before, wasRetained := r.now.state, a.leansOn.IsZero() || r.retainsLocked(a.leansOn)
+	if !a.leansOn.IsZero() {
+		r.leaning = append(r.leaning, a)
+	}
 	r.mu.Unlock()
 	request := push.Request{Actor: c.name, Updates: slices.Clone(a.updates), Options: []string{a.name}, Rights: wal.MayChangeDefault}
 	if c.expiry > 0 {
@@ -236,7 +241,7 @@ func (c *client) push(s *server, a *attempt) error {
 	case a.acceptedAt != 0:
 		c.violation("push %s was applied at %d, but its client was told: %v", a.name, a.acceptedAt, err)
 	case refused && refusal.BadPack:
-		if wasRetained && before.Born == r.now.state.Born && (a.leansOn.IsZero() || r.retainsLocked(a.leansOn)) {
+		if wasRetained && !a.baseLapsed && before.Born == r.now.state.Born && (a.leansOn.IsZero() || r.retainsLocked(a.leansOn)) {
 			c.violation("push %s needs only what is retained, but: %v", a.name, err)
 		}
 	case refused && refusal.Verdict.Position != a.refusedAt:

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,10 +15,12 @@ import (
 // A drop is a file that the store forgets once the faults have stopped, as a rollback between its write and its swap would.
 type drop struct {
 	kind wal.Kind
-	// key is set once the file has been written. It goes as the swap that links it lands, or at once if that has landed already.
-	key    string
-	isGone bool
-	data   []byte
+	// written has the files of that kind. A swap that loses may leave one unlinked, so key is the first that the log names.
+	// It goes as the swap that links it lands, or at its write if that has landed already.
+	written []string
+	key     string
+	isGone  bool
+	data    []byte
 }
 
 // dropsFile reports the kind of file, if the schedule has a drop.
@@ -34,11 +37,11 @@ func (r *referee) dropLocked(written string) {
 	if d == nil || d.isGone {
 		return
 	}
-	if d.key == "" && strings.HasPrefix(written, repo.DataPrefix()) && wal.KindOf(written) == d.kind {
-		d.key = written
+	if strings.HasPrefix(written, repo.DataPrefix()) && wal.KindOf(written) == d.kind {
+		d.written = append(d.written, written)
 	}
-	if d.key != "" && r.named[d.key] {
-		d.isGone = true
+	if i := slices.IndexFunc(d.written, func(key string) bool { return r.named[key] }); i >= 0 {
+		d.key, d.isGone = d.written[i], true
 		d.data, _, _ = r.w.bucket.Get(context.Background(), d.key, bucket.Absent)
 		must(0, r.w.bucket.Delete(context.Background(), d.key))
 	}

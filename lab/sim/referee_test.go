@@ -36,6 +36,8 @@ type referee struct {
 	logged   map[wal.EntryID]bool
 	// attempts holds every push, by the name that it carries as its option.
 	attempts map[string]*attempt
+	// leaning has those that may be under way, and whose leansOn has been retained all the while.
+	leaning []*attempt
 	// accepted and rejected hold the commits that pushes have brought.
 	accepted, rejected []*change
 	heldUntil          heldUntil
@@ -188,6 +190,10 @@ func (r *referee) swappedLocked() {
 		r.w.violation("the index does not extend the last: %v", err)
 	}
 	if len(records) > 0 {
+		r.leaning = slices.DeleteFunc(r.leaning, func(a *attempt) bool {
+			a.baseLapsed = !a.ended && !r.retainsLocked(a.leansOn)
+			return a.ended || a.baseLapsed
+		})
 		last := r.now
 		last.ended, r.now = r.w.now(), &moment{
 			state: last.state.Clone(), refs: maps.Clone(last.refs), changes: maps.Clone(last.changes), deleted: last.deleted, past: last.past,
