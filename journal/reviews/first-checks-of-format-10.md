@@ -37,6 +37,8 @@ The first rehearsal of CI, at eb203587, failed. A test had been put back twice, 
 - Six seeds, such as 795, wanted a hold for a record that was never dropped. The simulation had chosen the first that was written, whose swap lost. It now drops the first that the log links.
 - In seed 524561 a push took 22 s. Its base expired and was collected meanwhile, and a restore brought it back just before the refusal arrived. The referee looked only at both ends. It now excuses a base that has expired at some index in between.
 
+The third, at a83c573c, failed two tests of upkeep, both for the note of how far the trail has been swept. A sweep read it for nothing, and no longer does. The other test counted it among a deleted repository's keys. An independent check approved both changes to the simulation.
+
 ## Leads that nobody has run
 
 - A landing from a fork that began to wait at level 9 does not follow its branch at level 10. A fork that becomes unreadable holds up its candidate.

@@ -71,7 +71,7 @@ func TestDeletedRepositoryLeavesOnlyItsIndex(t *testing.T) {
 			must(0, trail.SetPeriod(w.Context(), w.bucket, w.retain))
 			w.outliveRetention()
 			must(s.trail().Sweep(w.Context(), time.Now()))
-			must(0, w.bucket.Delete(w.Context(), trail.PeriodKey))
+			must(0, w.bucket.Delete(w.Context(), trail.PeriodKey, trail.SweptKey)) // Both are the cluster's.
 			runs := len(w.keysUnder(testRepo.FingerprintPrefix()))
 			if keys, _ := w.usage(""); !purged || keys != 4 || runs != 1 || len(w.keysUnder(testRepo.NameKey())) != 1 || len(w.keysUnder(testRepo.ErasedKey())) != 1 {
 				w.Fatalf("purged is %v, and the bucket has %v", purged, must(w.bucket.List(w.Context(), "", "", 10)))

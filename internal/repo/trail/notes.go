@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -74,13 +75,14 @@ func entries(ctx context.Context, b bucket.Bucket, prefix, after string) iter.Se
 
 // NoteAll writes each note that a file lacks, as those from below level 10 do. The bucket must have reached that level.
 func NoteAll(ctx context.Context, b bucket.Bucket) error {
-	term, err := ReadTerm(ctx, b)
-	if err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
+	readTerm := sync.OnceValues(func() (Term, error) { return ReadTerm(ctx, b) }) // Mostly every file has its note.
 	group.SetLimit(notesAtOnce)
 	for e, err := range entries(ctx, b, Prefix, "") {
+		var term Term
+		if err == nil && !e.isNoted {
+			term, err = readTerm()
+		}
 		if err != nil {
 			return errors.Join(group.Wait(), err)
 		}

@@ -9,13 +9,13 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// sweptKey holds, twice, the tick of the newest file that a sweep has deleted. The period may have been
+// SweptKey holds, twice, the tick of the newest file that a sweep has deleted. The period may have been
 // raised since, so only this tells a copy that a file which it still has was not lost.
-const sweptKey = "maintain/audit-swept"
+const SweptKey = "maintain/audit-swept"
 
 // readSwept takes damage for zero, by which every missing file may be lost.
 func readSwept(ctx context.Context, b bucket.Bucket) (swept wal.Tick, _ bucket.Version, _ error) {
-	text, info, err := b.Get(ctx, sweptKey, bucket.Absent)
+	text, info, err := b.Get(ctx, SweptKey, bucket.Absent)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return 0, bucket.Absent, nil
 	}
@@ -38,7 +38,7 @@ func noteSwept(ctx context.Context, b bucket.Bucket, keys []string) error {
 		if err != nil || swept >= newest {
 			return err
 		}
-		if _, err := b.Swap(ctx, sweptKey, version, fmt.Appendf(nil, periodText, newest, newest)); !errors.Is(err, bucket.ErrConflict) {
+		if _, err := b.Swap(ctx, SweptKey, version, fmt.Appendf(nil, periodText, newest, newest)); !errors.Is(err, bucket.ErrConflict) {
 			return err
 		}
 	}
