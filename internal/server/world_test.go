@@ -11,6 +11,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -327,7 +328,8 @@ func (s *scene) writeSecret(on *testServer) {
 		word := "secret" + rand.Text()
 		answer, err := s.try(on, "POST", s.expand(apiRepo+"/commits"), commitOf(word))
 		if err == nil {
-			s.secrets = []string{word, idIn(answer)[:7]}
+			// A short id counts only where an id begins, or it would turn up by chance within another.
+			s.secrets = []string{word, idIn(answer)[:16], `(^|[^0-9a-f])` + idIn(answer)[:7]}
 		} else if !s.deletedByRequest() {
 			s.Fatal(err)
 		}
@@ -335,7 +337,7 @@ func (s *scene) writeSecret(on *testServer) {
 }
 
 func (s *scene) showsSecret(text string) bool {
-	return slices.ContainsFunc(s.secrets, func(secret string) bool { return strings.Contains(text, secret) })
+	return slices.ContainsFunc(s.secrets, func(secret string) bool { return regexp.MustCompile(secret).MatchString(text) })
 }
 
 // facts describes all that a client could see of both repositories.

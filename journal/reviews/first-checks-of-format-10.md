@@ -39,6 +39,11 @@ The first rehearsal of CI, at eb203587, failed. A test had been put back twice, 
 
 The third, at a83c573c, failed two tests of upkeep, both for the note of how far the trail has been swept. A sweep read it for nothing, and no longer does. The other test counted it among a deleted repository's keys. An independent check approved both changes to the simulation.
 
+The fourth, at 69682fac, failed two tests that had passed before, each by chance. Only those tests were changed afterwards, and nobody else has checked that:
+
+- `TestPrimaryThatIsSlowToReadOldPacksStillFolds` asked for the primary at the very instant at which a quiet log gives it up. It failed 3 of 72 runs, and none of 168 once it asked a millisecond sooner.
+- `TestDoor` saw a secret in an answer from the position before that secret was written. It looked for seven digits of a random id anywhere, so they probably turned up within another id. That did not recur in 1,920 runs. It now wants those where an id begins, or sixteen anywhere.
+
 ## Leads that nobody has run
 
 - A landing from a fork that began to wait at level 9 does not follow its branch at level 10. A fork that becomes unreadable holds up its candidate.

@@ -185,7 +185,10 @@ func TestPrimaryThatIsSlowToReadOldPacksStillFolds(t *testing.T) {
 			}
 			return apply()
 		})
-		tip = committer.pushRounds(tip, 0, 2*coldRounds)
+		const last = 2*coldRounds - 1
+		tip = committer.pushMany(committer.pushRounds(tip, 0, last), last*dueEntries, dueEntries)
+		time.Sleep(roundGap - time.Millisecond) // At roundGap itself the log may count as quiet, and then has no primary.
+		synctest.Wait()
 		if deputy, _ := committer.Primary(testRepo); !waited.Load() || deputy.Name != "1" || primary.wrote(jobs.TaskFold) == 0 {
 			w.Errorf("waited: %v; the primary is %q, and the first has folded %v bytes", waited.Load(), deputy.Name, primary.wrote(jobs.TaskFold))
 		}
