@@ -80,6 +80,7 @@
 1. [The full size, rehearsed on one machine](measurements/full-size-rehearsal.md)
 1. [The full size](measurements/full-size.md)
 1. [Three million idle repositories](measurements/long-tail.md)
+1. [The tail at full size](measurements/the-tail-at-full-size.md)
 1. [Where the time goes at full size](measurements/where-the-time-goes.md)
 
 #### Around Git
