@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/confirm"
@@ -63,7 +64,7 @@ func (c *Confirmation) Snapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	defer func() { r.set.metrics.confirmSeconds.Observe(time.Since(begun).Seconds()) }()
 	snapshot, err := r.reach(ctx, head)
-	for err == nil && !snapshot.Head.Within(head) {
+	for err == nil && !snapshot.Head.Within(head) && !r.isBorneOut(snapshot) {
 		// News has overtaken the read. Either it is newer, or it is of a log that
 		// the bucket does not have, as from a peer on another store. A read that is sent now will tell.
 		var later *Snapshot
@@ -78,6 +79,12 @@ func (c *Confirmation) Snapshot(ctx context.Context) (*Snapshot, error) {
 		snapshot = later
 	}
 	return snapshot, err
+}
+
+// isBorneOut reports whether the latest read has found a snapshot's log. The news that overtakes a read is often a later read's.
+func (r *Replica) isBorneOut(s *Snapshot) bool {
+	head := r.log.index.LastConfirmed()
+	return trial.On("reread") && head.Known() && s.Head.Within(head) && head.Index.Includes(s.Fingerprint())
 }
 
 // Confirm returns a snapshot that has every push that was acknowledged, by any
@@ -140,7 +147,7 @@ func (r *Replica) LatelyConfirmedHead(ctx context.Context) (commit.Head, error) 
 // and a server of a large fleet gets so few that one in four would wait for a read.
 func (f *follower) stayConfirmed() {
 	if asked := f.latelyAsked.Load(); asked != nil && time.Since(*asked) < stayConfirmedTime && f.busy.Load() && f.index.SinceSent() > reconfirmAge {
-		f.index.Next()
+		f.index.Refresh()
 	}
 }
 

@@ -284,7 +284,7 @@ var sharingBugs = []bug{
 		[]edit{
 			joinInFlightIf("hops == maxHops && r.sent[len(r.sent)-1].shared"),
 			{"log/confirm/confirm.go", "type Read struct {\n", "type Read struct {\nshared bool\n"},
-			{"log/confirm/confirm.go", "r.router.choose(read.hops)\n", "r.router.choose(read.hops)\nread.shared = shared\n"},
+			{"log/confirm/confirm.go", "r.router.chooseFor(read)\n", "r.router.chooseFor(read)\nread.shared = shared\n"},
 		},
 	},
 	{
@@ -298,10 +298,10 @@ var sharingBugs = []bug{
 	{
 		// A peer answers with its head if that was confirmed a moment ago.
 		"peer-answers-from-cache", regexp.MustCompile(`stale position`),
-		[]edit{answeredRead, {"log/confirm/peer.go", "\thead, err := reader.nextWithin(max(call.Hops, 0)).Head(ctx)\n", `
+		[]edit{answeredRead, {"log/confirm/peer.go", "\thead, err := next(max(call.Hops, 0)).Head(ctx)\n", `
 			read := reader.Answered(reader.follower.Latest())
 			if !read.head.Known() || reader.SinceAnswered() > readGap {
-				read = reader.nextWithin(call.Hops)
+				read = next(call.Hops)
 			}
 			head, err := read.Head(ctx)
 		`}},
@@ -312,7 +312,7 @@ var sharingBugs = []bug{
 		[]edit{
 			{"log/confirm/confirm.go", "\t\tfirst = 0\n", "first = 0\nif read.shared {\nlast = len(r.sent) - 1\n}\n"},
 			{"log/confirm/confirm.go", "type Read struct {\n", "type Read struct {\nshared bool\n"},
-			{"log/confirm/confirm.go", "r.router.choose(read.hops)\n", "r.router.choose(read.hops)\nread.shared = shared\n"},
+			{"log/confirm/confirm.go", "r.router.chooseFor(read)\n", "r.router.chooseFor(read)\nread.shared = shared\n"},
 		},
 	},
 }

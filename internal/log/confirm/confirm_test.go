@@ -107,10 +107,14 @@ func (w *world) serverOf(m cluster.Member) *server {
 	return w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.member == m })]
 }
 
-func (w *world) swap() {
+func (w *world) swap() { w.change(func(*wal.Index) {}) }
+
+func (w *world) change(edit func(next *wal.Index)) {
 	head, err := commit.ReadHead(w.t.Context(), w.store, testRepo, commit.Head{})
 	if err == nil {
-		_, err = w.store.Swap(w.t.Context(), testRepo.IndexKey(), head.Version, head.Index.Next().Encode())
+		next := head.Index.Next()
+		edit(next)
+		_, err = w.store.Swap(w.t.Context(), testRepo.IndexKey(), head.Version, next.Encode())
 	}
 	if err != nil {
 		w.t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/phase"
+	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -23,6 +24,8 @@ const (
 	// A feed's lag is a mean of about lagSamples, and the gap between its records of gapSamples.
 	lagSamples = 4
 	gapSamples = 16
+	// A read that was timed for a swap, and came too early, is made again up to maxRereads times before the swap's answer.
+	maxRereads = 3
 )
 
 // ownReading is a Reader's state for the reads that no peer may make.
@@ -35,10 +38,18 @@ type ownReading struct {
 	pace                  pace
 	// lastExpected is when this server last expected a swap of its own entries, and timed when it last sent a read for one.
 	lastExpected, timed time.Time
-	// expected has the entries of this server that are under way, each with the time at which its record came, or zero.
-	expected map[wal.Nonce]time.Time
+	// expected has the entries of this server that are under way.
+	expected map[wal.Nonce]*expectation
 	// A swap takes swapTime, of which feedLag has passed when its record comes.
 	swapTime, feedLag time.Duration
+}
+
+// An expectation is zero until the entry's record has come.
+type expectation struct {
+	record string
+	// seen is when it came. A read that is sent after due should find it in the index.
+	seen, due time.Time
+	rereads   int
 }
 
 // An ownRead is a read that no peer may make, or answer for by a later one.
@@ -52,14 +63,15 @@ type ownRead struct {
 
 // A pace is how fast the log has lately grown.
 type pace struct {
-	since     time.Time
-	position  wal.Position
-	perSecond float64
+	since    time.Time
+	position wal.Position
+	// before is the measure before the last.
+	perSecond, before float64
 }
 
-func (p *pace) note(position wal.Position) {
-	if took := time.Since(p.since); took >= paceTime {
-		*p = pace{time.Now(), position, float64(position-min(position, p.position)) / took.Seconds()}
+func (p *pace) note(position wal.Position, over time.Duration) {
+	if took := time.Since(p.since); took >= over {
+		*p = pace{time.Now(), position, float64(position-min(position, p.position)) / took.Seconds(), p.perSecond}
 	}
 }
 
@@ -77,14 +89,15 @@ func (r *Reader) ExpectSwapOf(entry wal.Nonce, takes time.Duration) (ended func(
 	defer r.mu.Unlock()
 	r.swapTime = takes
 	if r.expected == nil {
-		r.expected = map[wal.Nonce]time.Time{}
+		r.expected = map[wal.Nonce]*expectation{}
 	}
-	r.expected[entry] = time.Time{}
+	e := new(expectation)
+	r.expected[entry] = e
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if seen := r.expected[entry]; !seen.IsZero() {
-			r.feedLag += (min(max(takes-time.Since(seen), 0), takes/2) - r.feedLag) / lagSamples
+		if !e.seen.IsZero() {
+			r.feedLag += (min(max(takes-time.Since(e.seen), 0), takes/2) - r.feedLag) / lagSamples
 		} else if len(r.expected) <= maxSought && r.feedIsLateLocked() {
 			r.expectSwapLocked(time.Microsecond) // The read then runs beside those of the records that are missing.
 		}
@@ -101,22 +114,45 @@ func (r *Reader) NoteRecord(key string, data []byte) {
 	}
 	r.lastRecord, r.lastRecordAt = key, time.Now()
 	hasOurs := len(r.expected) > maxSought
-	for entry, seen := range r.expected {
+	after := r.swapTime - min(r.feedLag, r.swapTime/2)
+	for entry, e := range r.expected {
 		if len(r.expected) > maxSought {
 			break
 		}
-		if seen.IsZero() && bytes.Contains(data, entry[:]) {
-			r.expected[entry], hasOurs = time.Now(), true
+		if e.seen.IsZero() && bytes.Contains(data, entry[:]) {
+			*e, hasOurs = expectation{record: key, seen: time.Now(), due: time.Now().Add(after - r.leadLocked(after)*5/4)}, true
 		}
 	}
 	if hasOurs {
-		r.expectSwapLocked(r.swapTime - min(r.feedLag, r.swapTime/2))
+		r.expectSwapLocked(after)
+	}
+}
+
+// leadLocked returns how long before a swap's end a read is sent for it.
+func (r *Reader) leadLocked(after time.Duration) time.Duration {
+	return min(r.lastAnswer.took*5/4, after/2) // Timers fire late.
+}
+
+// rereadLocked follows a read that was due to find an entry's record, and has not. So the swap is slow, and
+// its answer would be followed by a whole read. The share pays for one that ends about when the swap does.
+func (r *Reader) rereadLocked(last ownAnswer) {
+	if r.lastToBucket.After(last.sent) || len(r.expected) > maxSought || !trial.On("reread") {
+		return
+	}
+	for _, e := range r.expected {
+		missed := e.record != "" && !last.sent.Before(e.due) && !last.head.Index.Carries(r.repo, e.record)
+		if missed && e.rereads < maxRereads && r.router.spend() {
+			e.rereads++
+			r.timed = time.Now()
+			r.nextWithinLocked(outsideShare)
+			return
+		}
 	}
 }
 
 func (r *Reader) expectSwapLocked(after time.Duration) {
 	r.lastExpected = time.Now()
-	lead := min(r.lastAnswer.took*5/4, after/2) // Timers fire late.
+	lead := r.leadLocked(after)
 	if lead == 0 || r.ctx.Err() != nil {
 		return
 	}
@@ -206,6 +242,7 @@ func (r *Reader) noteOwnAnswer(head commit.Head, sent time.Time) {
 	close(r.lastAnswer.replaced)
 	took := time.Since(sent)
 	r.lastAnswer = ownAnswer{head: head, sent: sent, took: took, expires: sent.Add(maxOwnAge), replaced: make(chan struct{})}
+	r.rereadLocked(r.lastAnswer)
 }
 
 func (r *Reader) nextOwn() *ownRead {

@@ -1,0 +1,141 @@
+package confirm
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"kedge.dev/kedge/internal/base/trial"
+	"kedge.dev/kedge/internal/log/wal"
+)
+
+const (
+	// A share is spent in so many parts of a second. Otherwise a fleet that wakes at once would queue for half a second.
+	shareParts = 5
+	// But a server of a large fleet gets its few requests in clumps, and may make the loopReads of two pushes and a fetch together.
+	loopReads = 8
+	// So small a share would run out by chance, while the other servers' lay unused. While the log is busy, a server may
+	// spend what it has saved of its share in savedSeconds, up to maxSavedReads. See journal/decisions/bursts-read-directly.md.
+	savedSeconds  = 2
+	maxSavedReads = 2 * loopReads
+	// A push and its fetch take six reads. So a log that takes over racingEntries a second shows that there are none to spare.
+	racingEntries = 1000
+	// That is judged over the last two spans of racingTime, so that one late swap does not decide it.
+	racingTime = 150 * time.Millisecond
+	// A server of a large fleet leaves its share alone for yieldTime after the store has throttled it.
+	yieldTime = time.Second
+	// A server that has a share reads for itself after maxTrust, which finds out a peer that has come to read a copy.
+	maxTrust = 2 * time.Second
+	// Reads are steady at steadyReads a second, and a log is busy with as many entries.
+	steadyReads = 16
+)
+
+// An account is what one server has made of its share of the reads of an index.
+type account struct {
+	// all is the reads of the last second, and direct those that came out of the share.
+	all, direct window
+	lastDirect  time.Time
+	// spent is how many of those the share had yet to make up for at lastDirect.
+	spent      float64
+	logPace    pace
+	lastPutOff time.Time
+}
+
+// A window is the times of the events of the last second, oldest first.
+type window []time.Time
+
+func (w *window) add() {
+	w.count()
+	*w = append(*w, time.Now())
+}
+
+func (w *window) count() int {
+	for len(*w) > 0 && time.Since((*w)[0]) >= time.Second {
+		*w = (*w)[1:]
+	}
+	return len(*w)
+}
+
+// inLastPart counts the events of the last of shareParts.
+func (w *window) inLastPart() int {
+	return len(*w) - sort.Search(len(*w), func(i int) bool { return time.Since((*w)[i]) < time.Second/shareParts })
+}
+
+// partOf returns how much of a share may be spent in one of shareParts.
+func partOf(share int) int { return max((share+shareParts-1)/shareParts, loopReads) }
+
+// share gives the remainder to the first in rank. Among 400 servers that is 200 reads of 3,000.
+func (r *router) share() int {
+	rank := r.rank()
+	share := r.config.DirectReads / len(rank)
+	if share > 0 && slices.Contains(rank[:r.config.DirectReads%len(rank)], r.config.Peers.Self()) {
+		share++
+	}
+	return share
+}
+
+// withinShare reports whether the next read may come out of this server's share. One that
+// needs twice its share hardly uses it: most of its reads go to a peer in any case.
+func (r *router) withinShare() bool {
+	share := r.share()
+	switch {
+	case r.direct.inLastPart() >= partOf(share):
+		return false
+	case share > 0 && time.Since(r.lastDirect) >= maxTrust:
+		return true
+	case r.yields():
+		return false
+	case r.isRacing() && share < maxSavedReads && trial.On("direct"): // It makes up for what others spent before that was known.
+		return false
+	}
+	return (r.direct.count() < share && r.isLight()) || (trial.On("direct") && r.hasSavings(share))
+}
+
+// hasSavings is false of a server that wants more in a second than they could cover. All the others may want as much.
+func (r *router) hasSavings(share int) bool {
+	most := share + min(trial.Int("direct-saved", savedSeconds)*share, maxSavedReads)
+	return r.logPace.perSecond >= steadyReads && !r.isRacing() && r.all.count() < most && r.spentNow(share)+1 <= float64(most)
+}
+
+func (r *router) spentNow(share int) float64 {
+	return max(0, r.spent-float64(share)*time.Since(r.lastDirect).Seconds())
+}
+
+// spend takes a read out of the share, if that has one.
+func (r *router) spend() bool {
+	if !r.withinShare() {
+		return false
+	}
+	r.direct.add()
+	r.spent, r.lastDirect = r.spentNow(r.share())+1, time.Now()
+	return true
+}
+
+func (r *router) isRacing() bool { return r.logPace.perSecond+r.logPace.before > 2*racingEntries }
+
+// NotePosition is told of each head that this server hears of. Its own reads may be too few to show how fast the log grows.
+func (r *Reader) NotePosition(position wal.Position) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.router.logPace.note(position, racingTime)
+}
+
+// yields reports whether the store's reads are left to those that no peer can make. A few servers would gain nothing by that.
+func (r *router) yields() bool {
+	return trial.On("direct") && time.Since(r.lastPutOff) < yieldTime && len(r.rank()) > groupSize
+}
+
+// isLight is true of a server that needs less than twice its share.
+func (r *router) isLight() bool { return r.all.count()/2 < r.share() }
+
+// ownGap is the least time between two reads that are outside the share.
+func (r *router) ownGap() time.Duration {
+	return time.Second / time.Duration(max(ownReads/len(r.rank()), 1))
+}
+
+// mayHedge is true of an index that is read steadily, or whose log is busy, with room in the share for the twins.
+// On a busier server the next read soon answers for a slow one.
+func (r *router) mayHedge(isBusy bool) bool {
+	count, share := r.all.count(), r.share()
+	return ((count >= steadyReads || isBusy) && count < share*7/8) || (trial.On("hedge") && len(r.rank()) > groupSize && !r.yields() && r.hasSavings(share))
+}
