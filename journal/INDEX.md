@@ -202,14 +202,13 @@
 
 1. [Each copy of an unlabelled push that moves no ref makes an event](bugs/open/idle-push-makes-two-events.md)
 1. [A late success with no position replaces a newer pending](bugs/open/late-success-ends-a-second-run.md)
-1. [`mirror --push` takes a gateway's page for a stored LFS object](bugs/open/mirror-push-believes-a-gateways-page.md)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
 1. [Where no row tells of a landing, some repeats are still not known](bugs/open/unrecorded-landing-with-its-own-people.md)
 
 #### Security
 
 1. [What a mirror has dropped is readable after an undelete, and its LFS objects always are](bugs/open/dropped-values-are-not-all-withheld.md)
-1. [An LFS upload that was meant for a deleted repository can still be shown to its successor](bugs/open/stale-lfs-upload-passes-for-a-repair.md)
+1. [A rebuilt table of LFS objects shows an upload to which another subject had pointed](bugs/open/rebuilt-lfs-table-confirms-an-upload.md)
 
 #### Crash or hang
 
@@ -534,6 +533,7 @@
 1. [A `.lfsconfig` that names another server gave status 3 for good](bugs/fixed/mirror-fails-on-lfsconfig.md)
 1. [A mirror garbled a default branch whose name is not UTF-8](bugs/fixed/mirror-garbles-a-default-branch.md)
 1. [A mirror moved a queued branch to a commit that nobody had tested](bugs/fixed/mirror-passes-the-queue.md)
+1. [`mirror --push` takes a gateway's page for a stored LFS object](bugs/fixed/mirror-push-believes-a-gateways-page.md)
 1. [`git push --mirror` landed a stored ref named `refs/for/main`](bugs/fixed/mirror-push-lands.md)
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/fixed/mirror-push-of-a-new-ref-lands.md) (the contract)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
@@ -771,6 +771,7 @@
 1. [A mirror published the slices of a killed pass](bugs/fixed/slices-publish-a-shed-history.md)
 1. [A server whose clock was slow admitted a token that had expired](bugs/fixed/slow-clock-admits-an-expired-token.md)
 1. [Four small leaks: the cluster's report, `crit`, a ref's controls, and the trail's request ids](bugs/fixed/small-leaks-of-tokens-and-text.md)
+1. [An LFS upload that was meant for a deleted repository could still be shown to its successor](bugs/fixed/stale-lfs-upload-passes-for-a-repair.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
 1. [A revocation was confirmed as soon as a dead server was called stopped](bugs/fixed/stopped-server-confirms-a-revocation-too-soon.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)

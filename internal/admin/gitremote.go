@@ -32,6 +32,8 @@ type gitRemote struct {
 	watchdog   *watchdog
 	env        []string
 	extraFiles []*os.File
+	// lfsSettings override those that [gitRemote.lfs] gives.
+	lfsSettings []string
 }
 
 func (m *Mirror) newRemote(name string, at location) gitRemote {
@@ -161,7 +163,8 @@ func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) er
 		return err
 	}
 	var args []string
-	for _, setting := range []string{"storage=lfs", "fetchinclude=", "fetchexclude=", "fetchrecentalways=false", "locksverify=false", "allowincompletepush=false"} {
+	settings := []string{"storage=lfs", "fetchinclude=", "fetchexclude=", "fetchrecentalways=false", "locksverify=false", "allowincompletepush=false"}
+	for _, setting := range append(settings, r.lfsSettings...) {
 		args = append(args, "-c", "lfs."+setting)
 	}
 	if dir, ok := r.gitDir(); ok {

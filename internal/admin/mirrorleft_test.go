@@ -3,8 +3,6 @@ package admin_test
 import (
 	"fmt"
 	"net/http"
-	"strings"
-	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
@@ -44,28 +42,4 @@ func TestLFSObjectOfAWithheldValueIsWithheld(t *testing.T) {
 	reader := w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})
 	status, _ := w.c.Servers[0].Do(http.MethodGet, "/acme/web.git/info/lfs/objects/"+oidOf("logo"), reader, nil)
 	knownbug.ShowsIf(t, "dropped-values-are-not-all-withheld", status == http.StatusOK, fmt.Sprint("a reader gets ", status))
-}
-
-func TestPushTakesNoGatewaysPageForAStoredLFSObject(t *testing.T) {
-	needsLFS(t)
-	c, w, work := oneCommit(t)
-	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
-	w.run("import", "acme/web", work.Dir)
-	var answered atomic.Bool
-	target := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodPut {
-			answered.Store(true)
-			fmt.Fprint(answer, "<html>Back soon</html>")
-		} else if strings.HasSuffix(r.URL.Path, "/batch") {
-			answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
-			fmt.Fprintf(answer, `{"objects": [{"oid": %q, "size": 4, "actions": {"upload": {"href": %q, "header": {"Authorization": %q}}}}]}`,
-				oidOf("logo"), "http://"+r.Host+"/lfs/upload", r.Header.Get("Authorization"))
-		}
-		return strings.Contains(r.URL.Path, "/lfs/")
-	})
-	_, err := c.Kedge(append([]string{"mirror", "acme/web", target.url, "--push"}, w.flags...)...)
-	if !answered.Load() {
-		t.Fatalf("no upload was tried: %v", err)
-	}
-	knownbug.ShowsIf(t, "mirror-push-believes-a-gateways-page", err == nil, "it exits with 0")
 }

@@ -18,11 +18,13 @@ import (
 // refusalByLFS matches what Git LFS says of one.
 var refusalByLFS = regexp.MustCompile(`\[[0-9a-f]{64}\] .*\[4\d\d\]|HTTP (413|422)`)
 
+var errNotServed = errors.New("does not serve it")
+
 func refusesAnObject(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return slices.Contains([]int{http.StatusForbidden, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, refusal.Refusal().Status)
 	}
-	return err != nil && refusalByLFS.MatchString(err.Error())
+	return errors.Is(err, errNotServed) || (err != nil && refusalByLFS.MatchString(err.Error()))
 }
 
 // sendLFS leaves in objects only those that the target has taken. A cut-over fails for any other.

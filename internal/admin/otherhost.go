@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -288,8 +289,27 @@ func (h *otherHost) wantsLFS(ctx context.Context, needed pointers) (wanted []str
 	return wanted, nil
 }
 
+// sendLFS downloads each object again. Git LFS takes any 200 for a stored object, even a gateway's page, and some hosts offer an upload for all.
 func (h *otherHost) sendLFS(ctx context.Context, objects pointers) error {
-	return h.pushes.lfs(ctx, "push", objects)
+	if err := h.pushes.lfs(ctx, "push", objects); err != nil {
+		return err
+	}
+	if _, isLocal := h.gitDir(); isLocal {
+		return nil
+	}
+	back := h.gitRemote
+	proof := gitDir(h.Mirror.cache.path("lfs/proof"))
+	back.lfsSettings = []string{"storage=lfs/proof/lfs", "transfer.maxretries=2"} // It would ask for an absent one for 40 s.
+	defer os.RemoveAll(string(proof))
+	err := back.lfs(ctx, "fetch", objects)
+	switch absent := slices.DeleteFunc(slices.Sorted(maps.Keys(objects)), proof.hasLFS); {
+	case len(absent) == 0:
+		return nil
+	case isTransient(err) || ctx.Err() != nil:
+		return cmp.Or(err, ctx.Err())
+	default: // The cause is not wrapped, since a host that has taken an upload is none without Git LFS.
+		return fmt.Errorf("%s took the LFS object %s, and %w (%s); check any gateway in front of it", h.shown, absent[0], errNotServed, fmt.Sprint(err))
+	}
 }
 
 // setDefaultBranch can do so only in a bare repository on this machine. Git's protocol has no way to, and a work tree's HEAD is its user's.

@@ -16,7 +16,7 @@ const (
 	maxConfirmingEntries = 4
 	// maxOddSearchBytes is the size of the packs up to which an upload looks for odd pointers.
 	maxOddSearchBytes = 64 << 20
-	// maxPusherEvents bounds the search for a subject's last push.
+	// maxPusherEvents bounds the search for another subject's push.
 	maxPusherEvents = 100_000
 )
 
@@ -79,8 +79,11 @@ func (s *Snapshot) AwaitedLFS(ctx context.Context, sizes map[string]int64) (map[
 	return awaited, err
 }
 
-// HasPushed reports whether the latest events show that a subject has given this repository refs, and not an earlier one of its name.
-func (s *Snapshot) HasPushed(ctx context.Context, subject string) (bool, error) {
+// IsOnlyPusher reports whether the events show that no other subject has given this repository anything. Each pointer is then the subject's own.
+func (s *Snapshot) IsOnlyPusher(ctx context.Context, subject string) (bool, error) {
+	if s.Expired >= s.Born {
+		return false, nil
+	}
 	left := maxPusherEvents
 	q := history.Query{After: max(history.Oldest(s.State), s.Born-1), Through: s.Position, Backward: true}
 	for e, err := range history.Select(ctx, s.State, s.ReadFile, q) {
@@ -88,10 +91,11 @@ func (s *Snapshot) HasPushed(ctx context.Context, subject string) (bool, error) 
 		if err != nil || left < 0 {
 			return false, err
 		}
-		givesRefs := slices.Contains([]wal.EventKind{wal.EventPush, wal.EventRestore, wal.EventFork, wal.EventUndelete}, e.Kind)
-		if givesRefs && (e.Actor == subject || slices.ContainsFunc(e.Landed, func(l wal.Landed) bool { return l.Actor == subject })) {
-			return true, nil
+		givesNothing := slices.Contains([]wal.EventKind{wal.EventCreate, wal.EventConfigure, wal.EventCheck}, e.Kind)
+		isOthers := (len(e.Landed) == 0 && e.Actor != subject) || slices.ContainsFunc(e.Landed, func(l wal.Landed) bool { return l.Actor != subject })
+		if isOthers && !givesNothing {
+			return false, nil
 		}
 	}
-	return false, nil
+	return true, nil
 }

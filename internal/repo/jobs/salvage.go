@@ -28,16 +28,32 @@ func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.Sta
 	for _, key := range keys {
 		named[key.OID] = true
 	}
+	pointed := map[string]bool{}
 	owner := j.NewJob(lineage[0].Repo, 1, nil)
 	defer owner.Close()
 	err = owner.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
+		if withheld := snap.WithheldFile(); withheld != nil && snap.Incarnation() == lineage[0].Incarnation {
+			if err := withheld.Open(ctx); err != nil {
+				return err
+			}
+			if err := EachLFSPointerIn(ctx, owner.NewSource([]*pack.File{withheld}), withheld, func(oid string) { pointed[oid] = true }); err != nil {
+				return err
+			}
+		}
 		return owner.EachLFSPointer(ctx, snap, lineage[0].Incarnation, func(oid string) {
+			pointed[oid] = true
 			if !named[oid] {
 				named[oid] = true
 				keys = append(keys, unstampedLFSKey(s, oid))
 			}
 		})
 	})
+	// A listing does not say which private keys are confirmed. One that has no pointer cannot need to be.
+	for i, key := range keys {
+		if key.IsPrivate() && !pointed[key.OID] && j.Replica.Format() >= wal.Format10 {
+			keys[i].Private.Unconfirmed = true
+		}
+	}
 	return keys, err
 }
 

@@ -8,10 +8,14 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -142,4 +146,40 @@ func TestRepairPutsBackLFSObjectsThatWereLostWithTheirTable(t *testing.T) {
 		w.checkForkWithLFS(testRepo, main, 3)
 		w.checkForkWithLFS(child, main, 2)
 	})
+}
+
+// shownAfterARebuild returns which of Ann's uploads Bob finds once their table has been lost. She has confirmed "meant".
+// He points to "early" before the repair, and to "late" after it.
+func shownAfterARebuild(t *testing.T) (shown []string) {
+	inWorld(t, func(w *world) {
+		s, contents := w.start(), []string{"meant", "early", "late"}
+		s.pointToLFS("meant")
+		for _, content := range contents {
+			key := s.state().NewLFSKey(oidOf(content))
+			key.Private = wal.PrivateLFS{Uploader: wal.UploaderOf("ann"), Size: int64(len(content)), Unconfirmed: content != "meant"}
+			must(bucket.Write(w.Context(), s.bucket, key.String(), []byte(content)))
+			s.log(wal.Entry{Actor: "ann", AddLFS: &wal.AddLFS{Key: key, Folder: s.state().LFSFolder()}})
+		}
+		s.log(must(catalog.Flush(w.Context(), s.bucket, s.state())))
+		s.pointToLFS("early")
+		s.loseLFS(s.state().LFS.TableKeys()...)
+		must(0, s.repairWithNoCopy())
+		s.pointToLFS("late")
+		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+			shown = slices.DeleteFunc(contents, func(content string) bool {
+				return len(must(snap.FindLFS(w.Context(), replica.LFSReader{By: wal.UploaderOf("bob")}, []string{oidOf(content)}))) == 0
+			})
+		})
+	})
+	return shown
+}
+
+func TestRebuiltTableConfirmsNoUploadThatHadNoPointer(t *testing.T) {
+	if shown := shownAfterARebuild(t); !slices.Contains(shown, "meant") || slices.Contains(shown, "late") {
+		t.Errorf("Bob finds %q; want the one that Ann meant, and not the one that he points to afterwards", shown)
+	}
+}
+
+func TestRebuiltTableConfirmsNoUploadThatHadAnothersPointer(t *testing.T) {
+	knownbug.ShowsIf(t, "rebuilt-lfs-table-confirms-an-upload", slices.Contains(shownAfterARebuild(t), "early"), "Bob is given Ann's object")
 }

@@ -228,7 +228,7 @@ func (x *exchange) answerFor(operation string, p pointer, stored *object, from s
 	case stored == nil && from.isPurged(p.OID, p.Size):
 		return refused(http.StatusGone, purgedMessage)
 	case from.awaited.refuses(p.OID):
-		return refused(http.StatusUnprocessableEntity, unknownUploaderMessage)
+		return refused(http.StatusUnprocessableEntity, unknownUploaderMessage, from.position)
 	case upload && p.Size > from.maxBytes:
 		return refused(http.StatusUnprocessableEntity, "the object is over the limit of %d bytes", from.maxBytes)
 	case !upload && stored == nil:
@@ -249,6 +249,9 @@ func (x *exchange) actionFor(p pointer, at wal.Position) action {
 	path, method := "/"+string(x.repo)+".git"+rootPath+"objects/"+p.OID, http.MethodPut
 	href.Path += path
 	href.RawQuery = fmt.Sprintf("%s=%d", sinceParameter, at)
+	if x.hasSeen {
+		href.RawQuery = fmt.Sprintf("%s=%d", SeenParameter, at)
+	}
 	if !x.uploading {
 		method = http.MethodGet
 		href.RawQuery += fmt.Sprintf("&%s=%d", sizeParameter, p.Size)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -82,9 +83,18 @@ func TestNoPointerOfAnothersShowsAnUpload(t *testing.T) {
 		}
 	}
 
-	// Now that she has pushed here, she can supply what the repository points to.
+	// That she has pushed here says nothing of an upload. One that names this repository does.
 	for _, content := range all {
-		put(t, s, ann, "acme/web", content, http.StatusOK)
+		put(t, s, ann, "acme/web", content, http.StatusUnprocessableEntity)
+	}
+	if n := servedTo(c, bob, "acme/web", all); n > 0 {
+		t.Errorf("Bob gets %d objects of uploads that may be stale", n)
+	}
+	for _, content := range all {
+		const createdAgain = "?seen=3"
+		if status, answer := s.Do("PUT", pathOf("acme/web", content)+createdAgain, ann, strings.NewReader(content)); status != http.StatusOK {
+			t.Fatalf("an upload that names the repository gets %d %s", status, answer)
+		}
 	}
 	if n := servedTo(c, bob, "acme/web", all); n != len(all) {
 		t.Errorf("Bob gets %d of the %d objects that Ann has supplied", n, len(all))
@@ -99,10 +109,16 @@ func TestGitLFSIsToldHowToSupplyAnObjectToAReusedName(t *testing.T) {
 	put(t, s, ann, "acme/web", contents[0], http.StatusOK)
 	work.Git("push", "--no-verify", "-o", "allow-missing-lfs", s.Remote("acme/web"), "main:topic")
 	work.Git("remote", "add", "origin", testcluster.WithToken(s.Remote("acme/web"), ann))
-	work.Fails("git push --no-verify", "lfs", "push", "--all", "origin")
-	get(t, s, c.Token, "acme/web", contents[0], http.StatusNotFound)
 	work.Git("push", "--no-verify", "origin", "main:ann")
-	work.Git("lfs", "push", "--all", "origin")
+	_, err := work.Try(nil, "lfs", "push", "--all", "origin")
+	advice := regexp.MustCompile(`git lfs push --all URL(/~\d+)`).FindStringSubmatch(fmt.Sprint(err))
+	if advice == nil {
+		t.Fatalf("Git LFS says %v; want a refusal with a position", err)
+	}
+	remote := work.Git("remote", "get-url", "origin")
+	work.Fails("deleted", "lfs", "push", "--all", remote+"/~1")
+	get(t, s, c.Token, "acme/web", contents[0], http.StatusNotFound)
+	work.Git("lfs", "push", "--all", remote+advice[1])
 	get(t, s, c.Token, "acme/web", contents[0], http.StatusOK)
 }
 
@@ -144,5 +160,19 @@ func TestImportAndMirrorSupplyAnObjectToAReusedName(t *testing.T) {
 		}
 		admin(t, c, args...)
 		get(t, s, stranger(c), repo, contents[0], http.StatusOK)
+	}
+}
+
+// Ann's upload stands for one that was meant for the deleted repository, and has long been on its way.
+func TestStaleUploadIsNotShownThoughItsUploaderHasPushedSince(t *testing.T) {
+	t.Parallel()
+	c, work := reused(t, testcluster.Config{})
+	s, ann, bob := c.Servers[0], c.Mint(auth.Grant{Subject: "ann"}), stranger(c)
+	work.Commit(map[string]string{"planted.txt": pointerTo("secret")})
+	work.Git("push", testcluster.WithToken(s.Remote("acme/web"), bob), "main")
+	work.Git("push", testcluster.WithToken(s.Remote("acme/web"), ann), "main~:refs/heads/ann")
+	s.Do(http.MethodPut, "/acme/web.git/info/lfs/objects/"+oidOf("secret"), ann, strings.NewReader("secret"))
+	if servedTo(c, bob, "acme/web", []string{"secret"}) > 0 {
+		t.Error("Bob is given Ann's object")
 	}
 }

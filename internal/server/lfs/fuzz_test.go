@@ -12,9 +12,11 @@ import (
 
 func TestMatch(t *testing.T) {
 	for path, want := range map[string]Route{
-		"/acme/web.git/info/lfs/objects/batch":                   {"acme/web", "", "objects/batch"},
-		"/acme/web.git/only/agent/42.git/info/lfs/objects/batch": {"acme/web", "agent/42.git", "objects/batch"},
-		"/acme/web.git/only/info/lfs/x.git/info/lfs/locks":       {"acme/web", "info/lfs/x.git", "locks"},
+		"/acme/web.git/info/lfs/objects/batch":                   {"acme/web", "", "", "objects/batch"},
+		"/acme/web.git/only/agent/42.git/info/lfs/objects/batch": {"acme/web", "agent/42.git", "", "objects/batch"},
+		"/acme/web.git/only/info/lfs/x.git/info/lfs/locks":       {"acme/web", "info/lfs/x.git", "", "locks"},
+		"/acme/web.git/~12.git/info/lfs/locks":                   {"acme/web", "", "12", "locks"},
+		"/acme/web.git/~.git/info/lfs/locks":                     {"acme/web", "", "", "locks"},
 		"/api/v1/repos/acme/web/raw/info/lfs/objects/batch":      {},
 		"/acme/web.git/info/refs":                                {},
 	} {

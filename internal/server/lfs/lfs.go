@@ -63,7 +63,7 @@ type Handler struct {
 }
 
 // A Route is what a request's URL asks for.
-type Route struct{ repo, view, endpoint string }
+type Route struct{ repo, view, seen, endpoint string }
 
 // Match reports whether a request is for LFS: whether its path is
 // /OWNER/NAME.git, then perhaps /only/PREFIX or /active, and then /info/lfs/. A view limits
@@ -73,7 +73,7 @@ func Match(r *http.Request) (Route, bool) {
 	if at < 0 {
 		return Route{}, false
 	}
-	path, _, _ := strings.Cut(r.URL.Path[:at], "/~") // What follows is for Git's pushes.
+	path, mark, _ := strings.Cut(r.URL.Path[:at], "/~")
 	parts := strings.SplitN(strings.TrimPrefix(path, "/"), "/", 4)
 	// git-lfs adds ".git" to a remote's URL that does not end so.
 	hasView := (len(parts) == 4 && parts[2] == "only") || (len(parts) == 3 && strings.TrimSuffix(parts[2], ".git") == auth.ActiveView)
@@ -83,6 +83,7 @@ func Match(r *http.Request) (Route, bool) {
 	return Route{
 		view:     strings.Join(parts[min(3, len(parts)):], ""),
 		repo:     parts[0] + "/" + strings.TrimSuffix(parts[1], ".git"),
+		seen:     seenIn(mark),
 		endpoint: r.URL.Path[at+len(rootPath):],
 	}, true
 }
@@ -179,7 +180,7 @@ func (x *exchange) serve(route Route) (err error) {
 		if x.caller, err = x.Gate.Authorize(x.r.Context(), reply.RequestOf(x.r), x.repo, r.need); err != nil {
 			return err
 		}
-		if err := x.bindToLink(); err != nil {
+		if err := x.bindToLink(route); err != nil {
 			return err
 		}
 		return r.serve(x)

@@ -25,8 +25,11 @@ const (
 )
 
 // bindToLink binds the request to the position in its URL, if there is one.
-func (x *exchange) bindToLink() error {
+func (x *exchange) bindToLink(route Route) error {
 	query, parameter := x.r.URL.Query(), sinceParameter
+	if route.seen != "" {
+		query.Set(SeenParameter, route.seen)
+	}
 	if query.Has(SeenParameter) {
 		parameter = SeenParameter
 	} else if !query.Has(parameter) {
@@ -41,15 +44,24 @@ func (x *exchange) bindToLink() error {
 	return nil
 }
 
-// An awaited is the uploads to which the repository points already, so that no later change can confirm them. They are
-// confirmed at once if the uploader has pushed to this repository, or names it. Otherwise anyone could lay a pointer in wait for a stale one.
+// seenIn returns the position in what follows "/~" in a remote's URL, or nothing. Git LFS adds ".git" to that.
+func seenIn(mark string) string {
+	mark = strings.TrimSuffix(mark, ".git")
+	if position, _ := strconv.ParseUint(mark, 10, 64); position == 0 {
+		return ""
+	}
+	return mark
+}
+
+// An awaited is the uploads to which the repository points already, so that no later change can confirm them. They are confirmed
+// at once if the request names this repository, or all its pointers are the uploader's. Otherwise anyone could lay one in wait for a stale upload.
 type awaited struct {
 	oids    map[string]bool
 	isKnown bool
 }
 
 const unknownUploaderMessage = "a repository of this name was deleted, and this upload may be meant for that one; " +
-	"push any branch to this one, as with git push --no-verify, and upload again"
+	"if it is for this one, end the URL in its position, as in: git lfs push --all URL/~%d"
 
 func (a awaited) refuses(oid string) bool { return a.oids[oid] && !a.isKnown }
 
@@ -65,7 +77,7 @@ func (x *exchange) awaited(ctx context.Context, s *replica.Snapshot, uploads ...
 	}
 	a.isKnown = x.hasSeen
 	if a.oids, err = s.AwaitedLFS(ctx, sizes); err == nil && len(a.oids) > 0 && !a.isKnown {
-		a.isKnown, err = s.HasPushed(ctx, x.caller.Actor())
+		a.isKnown, err = s.IsOnlyPusher(ctx, x.caller.Actor())
 	}
 	return a, err
 }

@@ -159,7 +159,7 @@ func (x *exchange) put(ctx context.Context, s *replica.Snapshot, oid string, con
 	if err != nil {
 		return wal.LFSKey{}, err
 	} else if wanted.refuses(oid) {
-		return wal.LFSKey{}, refuse(http.StatusUnprocessableEntity, unknownUploaderMessage)
+		return wal.LFSKey{}, refuse(http.StatusUnprocessableEntity, unknownUploaderMessage, s.Position)
 	}
 	keys, err := x.keysOf(ctx, s, oid)
 	key, named := keys[oid]
