@@ -275,8 +275,8 @@ func TestOfRepeatsThatRaceOneLandsAndTheOthersSaySo(t *testing.T) {
 	}
 }
 
-// A squash stands for commits that its source has undone, too. A writer can make one on a branch of his own, with the id of
-// one of main's commits.
+// A squash stands for commits that its source has undone, too. A writer can make one on a branch of his own, and have
+// main take that very commit.
 func TestSquashOnAnotherBranchDoesNotSpeakForWhatItsSourceUndid(t *testing.T) {
 	c := start(t, config{})
 	n := newNews(t, c, "web", files{"other": "1"})
@@ -290,14 +290,16 @@ func TestSquashOnAnotherBranchDoesNotSpeakForWhatItsSourceUndid(t *testing.T) {
 	mallory := c.Clone(t, n.remote)
 	mallory.Git("push", n.remote, "HEAD:refs/heads/own")
 	mallory.Commit(files{"harmless": "1"})
-	mallory.Git("push", n.remote, "HEAD:refs/heads/harmless")
 	mallory.Git("merge", "--strategy=ours", "--no-edit", "origin/topic")
 	mallory.Git("push", n.remote, "HEAD:refs/heads/undoes")
-	if real, forged := squash("harmless", "main"), squash("undoes", "own"); real != forged {
-		t.Fatalf("want one commit from both squashes, got %s and %s", real, forged)
+	forged := squash("undoes", "own")
+	mallory.Git("fetch", "origin")
+	moved := c.Servers[0].Remote("acme/moved")
+	for _, remote := range []string{n.remote, moved} {
+		mallory.Git("push", remote, forged+":refs/heads/main")
+		land(t, n.bob, remote, "strategy=squash")
+		checkSays(t, c.Clone(t, remote).Git("ls-files"), "other")
 	}
-	land(t, n.bob, n.remote, "strategy=squash")
-	checkSays(t, c.Clone(t, n.remote).Git("ls-files"), "other")
 }
 
 // The event that restores the branch has an old value from before the landing.

@@ -3,9 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"testing"
 
 	"kedge.dev/kedge/internal/base/knownbug"
+	"kedge.dev/kedge/internal/git"
 )
 
 // A repository that has only been given the commits has no record of their landings, as after an export or a mirror.
@@ -47,6 +49,7 @@ func TestEarlierCommitOfASquashIsKnownOnABranchThatMergedIt(t *testing.T) {
 	bob := c.Clone(t, remote)
 	whole := bob.Commit(files{"whole": "1"})
 	part := bob.Commit(files{"src/kept": "1", "src/undone": "1"})
+	onPart := bob.Commit(files{"on-part": "1"})
 	bob.Git("rm", "-q", "src/undone")
 	bob.Git("commit", "-m", "Undo a part")
 	bob.Git("push", "-o", "strategy=squash", remote, "HEAD:refs/for/next")
@@ -54,18 +57,109 @@ func TestEarlierCommitOfASquashIsKnownOnABranchThatMergedIt(t *testing.T) {
 	mustDo(t, c, http.MethodPost, "acme/web/merges", `{"source": "next", "target": "main"}`)
 	mustDo(t, c, http.MethodPost, "acme/web/reverts", fmt.Sprintf(`{"commit": %q, "target": "main"}`, id))
 
-	bob.Git("checkout", "-q", whole.String())
-	landAgain(t, bob, remote, id, "strategy=squash")
-	bob.Git("checkout", "-q", part.String())
-	bob.Fails("may have already landed as "+id, "push", remote, forMain)
+	moved := c.Servers[0].Remote("acme/moved")
+	ann.Git("pull", "--ff-only", remote, "main")
+	ann.Git("push", moved, "main")
+
+	for _, remote := range []string{remote, moved} {
+		bob.Git("checkout", "-q", whole.String())
+		landAgain(t, bob, remote, id, "strategy=squash")
+		for _, commit := range []git.ID{part, onPart} {
+			bob.Git("checkout", "-q", commit.String())
+			bob.Fails("may have already landed as "+id, "push", remote, forMain)
+		}
+	}
 }
 
-func TestLandingWithItsOwnCommitterIsKnownWhereNoRecordIs(t *testing.T) {
+func TestEveryKindOfLandingIsKnownWhereNoRecordIs(t *testing.T) {
+	c := start(t, config{})
+	const (
+		author    = `, "author": {"name": "a", "email": "a@example.com"}`
+		committer = `, "committer": {"name": "m", "email": "m@example.com"}`
+	)
+	for i, how := range []string{`"squash"`, `"squash"` + author, `"squash", "message": "Mine"` + author + committer, `"rebase"` + committer, `"rebase"`, "large"} {
+		t.Run(how, func(t *testing.T) {
+			more := files{"other": "1"}
+			if how == "large" {
+				more["large"] = noise(2 << 20)
+			}
+			n := newNews(t, c, fmt.Sprint("web", i), more)
+			n.bob.Commit(files{"picked": "1"}) // A rebase drops it, and it may be the last.
+			after := i % 2
+			for range after {
+				n.bob.Commit(files{"last": "1"})
+			}
+			n.edit(files{"picked": "1"})
+			before := n.ann.Git("rev-parse", "HEAD")
+			if how == "large" {
+				land(t, n.bob, n.remote, "strategy=squash")
+			} else {
+				n.bob.Git("push", n.remote, "HEAD:refs/heads/topic")
+				mustDo(t, c, http.MethodPost, n.name+"/merges", `{"source": "topic", "target": "main", "strategy": `+how+`}`)
+			}
+			n.ann.Git("pull", "--ff-only", n.remote, "main")
+			n.ann.Git("fsck", "--strict")
+			n.ann.Git("revert", "--no-edit", before+"..HEAD")
+			n.ann.Git("push", n.remote, "main")
+			moved := c.Servers[0].Remote(n.name + "-moved")
+			n.ann.Git("push", moved, "main")
+
+			// Each commit gets the answer that the record gives.
+			source, landedAs := n.bob.Git("rev-parse", "HEAD"), regexp.MustCompile(`already landed on main, as (\w+)`)
+			for back := range 3 + after {
+				n.bob.Git("checkout", "-q", fmt.Sprint(source, "~", back))
+				id := landedAs.FindStringSubmatch(pushToLand(n.bob, n.remote))[1]
+				landAgain(t, n.bob, moved, id, everyStrategy[(i+back)%len(everyStrategy)])
+				onTop := n.bob.Git("rev-parse", "HEAD")
+				n.bob.Commit(files{"on-top": "1"})
+				n.bob.Fails("the source builds on "+onTop, "push", moved, forMain)
+			}
+		})
+	}
+}
+
+func TestSquashOfManyCommitsIsKnownWhereNoRecordIs(t *testing.T) {
+	c := start(t, config{})
+	n := newNews(t, c, "web", files{"other": "1"})
+	for i := range 40 {
+		n.bob.Commit(files{fmt.Sprint(i): "1"})
+	}
+	id := land(t, n.bob, n.remote, "strategy=squash")
+	n.ann.Git("pull", "--ff-only", n.remote, "main")
+	n.ann.Git("revert", "--no-edit", "HEAD")
+	moved := c.Servers[0].Remote("acme/moved")
+	n.ann.Git("push", moved, "main")
+	landAgain(t, n.bob, moved, id, "strategy=merge")
+	n.bob.Git("checkout", "-q", "HEAD~")
+	n.bob.Fails("has already landed as "+id, "push", moved, forMain)
+}
+
+func TestMarkOnAnotherChangeStopsNoLanding(t *testing.T) {
+	c := start(t, config{})
+	n := newNews(t, c, "web", files{"other": "1"})
+	id := land(t, n.bob, n.remote, "strategy=squash")
+	n.ann.Git("pull", "--ff-only", n.remote, "main")
+	n.ann.Git("checkout", "-q", "HEAD~")
+	n.ann.Commit(files{"unrelated": "1"})
+	tree := n.ann.Git("rev-parse", "HEAD^{tree}")
+	n.ann.Git("checkout", "-q", id)
+	n.ann.Git("read-tree", "--reset", "-u", tree)
+	n.ann.Git("commit", "--amend", "--reset-author", "-m", "Unrelated")
+	checkSays(t, n.ann.Git("cat-file", "commit", "HEAD"), "\nkedge-landed ")
+	moved := c.Servers[0].Remote("acme/moved")
+	n.ann.Git("push", moved, "HEAD:refs/heads/main")
+	land(t, n.bob, moved, "strategy=squash")
+}
+
+// Git makes the very commit that an earlier release did.
+func TestUnmarkedLandingWithItsOwnCommitterIsKnownWhereNoRecordIs(t *testing.T) {
 	c := start(t, config{})
 	n := newNews(t, c, "web", files{"other": "1"})
 	n.bob.Git("push", n.remote, "HEAD:refs/heads/topic")
-	mustDo(t, c, http.MethodPost, n.name+"/merges", `{"source": "topic", "target": "main", "strategy": "squash", "committer": {"name": "m", "email": "m@example.com"}}`)
-	n.edit(files{"NEWS": "head\nabove\nmine\n\n"})
+	n.ann.Git("fetch", n.remote, "topic")
+	n.ann.Git("merge", "--squash", "FETCH_HEAD")
+	n.ann.Git("commit", "-C", "FETCH_HEAD")
+	n.ann.Commit(files{"NEWS": "head\nabove\nmine\n\n"})
 	moved := c.Servers[0].Remote("acme/moved")
 	n.ann.Git("push", moved, "main")
 	said := pushToLand(n.bob, moved, "strategy=squash")

@@ -2,6 +2,7 @@ package land
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"hash/maphash"
 	"slices"
@@ -12,8 +13,8 @@ import (
 )
 
 // No row tells of a landing that came by an export or a mirror, or from below format 9. But its commits show it: each has the
-// committer that a server gives, and its source's author to the second. Such a commit is taken for a copy only if landing the
-// source on its parent gives its very tree. So nobody can forge one but by landing the change.
+// committer that a server gives, and its source's author to the second, or else a mark. Such a commit is taken for a copy only if
+// its tree has the source's changes. So nobody can forge one but by landing the change.
 
 const (
 	// maxCopies bounds the commits that a line remembers under one likeness.
@@ -22,7 +23,7 @@ const (
 	maxSkewSeconds = 60
 )
 
-// A likeness is a hash of a commit's author, and perhaps of its message.
+// A likeness is a hash of a commit's author, and perhaps of its message. Or it is a mark: see marks.go.
 type likeness uint64
 
 var likenessSeed = maphash.MakeSeed()
@@ -70,34 +71,24 @@ func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
 		case found.IsZero():
 			last = git.ID{}
 		case last.IsZero():
-			return git.ID{}, k.errBuildsOn(c.id, found)
+			return git.ID{}, cmp.Or(k.checkNoPartLanded(d, p, p.own[:i]), k.errBuildsOn(c.id, found))
 		}
 		if isWhole {
 			return last, nil
 		}
 	}
-	return git.ID{}, nil
+	return git.ID{}, k.checkNoPartLanded(d, p, p.own)
 }
 
 // findCopy returns the branch's commit that has made the changes from a base to one of a source's commits, or zero.
 func (k *stack) findCopy(d *draft, p parting, c commitAt, base func() (*commitAt, error)) (git.ID, error) {
-	line, err := k.line()
-	if err != nil {
+	marked, errMarked := k.unrecordedAlike(d, p, markOf(c.id))
+	others, err := k.unrecordedAlike(d, p, likenessOf(c.Author, c.Message), likenessOf(c.Author, nil))
+	if err := cmp.Or(errMarked, err); err != nil {
 		return git.ID{}, err
 	}
-	for _, id := range line.alike(likenessOf(c.Author, c.Message), likenessOf(c.Author, nil)) {
-		// A row says whose copy it is. A source that was amended since is a new commit, and may land.
-		if recorded, err := k.recordedAs(k.snapshot.State, id); err != nil {
-			return git.ID{}, err
-		} else if slices.Contains(recorded, id) {
-			continue
-		}
-		if has, err := k.hasAlone(d, id, p); err != nil {
-			return git.ID{}, err
-		} else if !has {
-			continue
-		}
-		if is, err := k.isCopy(d, id, c, base); err != nil {
+	for i, id := range slices.Concat(marked, others) {
+		if is, err := k.isCopy(d, id, c, base, i < len(marked)); err != nil {
 			return git.ID{}, err
 		} else if is {
 			return id, nil
@@ -106,9 +97,31 @@ func (k *stack) findCopy(d *draft, p parting, c commitAt, base func() (*commitAt
 	return git.ID{}, nil
 }
 
-func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, error)) (bool, error) {
+// unrecordedAlike returns the commits with one of some likenesses that the branch has, and a source has not.
+func (k *stack) unrecordedAlike(d *draft, p parting, likenesses ...likeness) (ids []git.ID, _ error) {
+	line, err := k.line()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range line.alike(likenesses...) {
+		// A row says whose copy it is. A source that was amended since is a new commit, and may land.
+		if recorded, err := k.recordedAs(k.snapshot.State, id); err != nil {
+			return nil, err
+		} else if slices.Contains(recorded, id) {
+			continue
+		}
+		if has, err := k.hasAlone(d, id, p); err != nil {
+			return nil, err
+		} else if has {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, error), isMarked bool) (bool, error) {
 	made, err := d.commit(id)
-	if err != nil || !bytes.Equal(made.Author, c.Author) {
+	if err != nil || (!isMarked && !bytes.Equal(made.Author, c.Author)) {
 		return false, err
 	}
 	from, err := base()
@@ -120,6 +133,8 @@ func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, 
 	parent, err := d.commit(made.Parents[0])
 	if err != nil {
 		return false, err
+	} else if isMarked {
+		return k.hasMarked(d, made, parent, *from, c)
 	}
 	// An empty commit is the copy of an empty one alone.
 	is := from.Tree == c.Tree && bytes.Equal(made.Message, c.Message)

@@ -147,7 +147,7 @@ func (d *draft) addCommit(c commitAt) (_ commitAt, err error) {
 	if c.Author == nil {
 		c.Author = c.Committer
 	}
-	c.id, err = d.Add(git.TypeCommit, compose.CommitBody(c.Commit))
+	c.id, err = d.Add(git.TypeCommit, withMarks(compose.CommitBody(c.Commit), c.marks))
 	return c, err
 }
 

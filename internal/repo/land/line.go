@@ -40,9 +40,9 @@ func rank(objects *pack.Set, id git.ID) (walk.Ranked, error) {
 
 // A readCommit is what a line needs of one.
 type readCommit struct {
-	id         git.ID
-	parents    []walk.Ranked
-	likenesses []likeness
+	id                git.ID
+	parents           []walk.Ranked
+	likenesses, marks []likeness
 }
 
 func read(objects *pack.Set, id git.ID) (readCommit, error) {
@@ -58,7 +58,11 @@ func read(objects *pack.Set, id git.ID) (readCommit, error) {
 	for i := 0; i < len(parents) && err == nil; i++ {
 		parents[i], err = rank(objects, c.Parents[i])
 	}
-	return readCommit{id, parents, likenessesOf(c)}, err
+	var marks []likeness
+	if len(parents) == 1 {
+		marks = marksIn(body)
+	}
+	return readCommit{id, parents, likenessesOf(c), marks}, err
 }
 
 func parentsOf(objects *pack.Set, id git.ID) ([]walk.Ranked, error) {
@@ -145,7 +149,7 @@ func (l *line) has(ctx context.Context, objects *pack.Set, value, c walk.Ranked)
 			}
 		}
 		steps += reads
-		if err := cmp.Or(cost.Of(ctx).Reserve(linePurpose, int64(steps*commitBytes)), cost.Check(ctx)); err != nil {
+		if err := cmp.Or(cost.Of(ctx).Reserve(linePurpose, int64((steps+q.marks)*commitBytes)), cost.Check(ctx)); err != nil {
 			return false, err
 		}
 	}
@@ -159,6 +163,8 @@ type question struct {
 	// It is otherwise to read the commit next, unless a rival does. That channel is closed when the rival's turn is over.
 	next  git.ID
 	rival chan struct{}
+	// marks counts those of the commits that it has read.
+	marks int
 }
 
 // turn reads some of the commits that are higher than a question's, the highest first. No lock is held across a read,
@@ -176,6 +182,7 @@ func (l *line) turn(objects *pack.Set, q *question) (reads int, err error) {
 	var last readCommit
 	for ; err == nil && l.step(q, last, over) && reads < turnSteps; reads++ {
 		last, err = read(objects, q.next)
+		q.marks += len(last.marks)
 	}
 	return reads, err
 }
@@ -222,7 +229,7 @@ func (l *line) noteLocked(c readCommit, label uint32, isValue bool) {
 			l.labelLocked(parent, label)
 		}
 	}
-	for _, like := range c.likenesses {
+	for _, like := range append(c.likenesses, c.marks...) {
 		if len(l.copies[like]) < maxCopies {
 			l.copies[like] = append(l.copies[like], c.id)
 			l.commits.Add(1)

@@ -97,6 +97,8 @@ type commitAt struct {
 	id git.ID
 	// unread names the encoding of its text, if that could not be recoded to UTF-8.
 	unread string
+	// marks are for [draft.addCommit]. A commit that has been read has none.
+	marks []likeness
 }
 
 // checkText fails unless the commit's author and message can go into a new commit, which is in UTF-8.
@@ -327,6 +329,11 @@ func (k *stack) mergeOrSquash(d *draft, o *order, p parting) (result outcome, _ 
 		if next.Tree == k.tip.Tree {
 			return k.unchanged(git.ID{}), k.checkUndoesNoWait(o.commits(p))
 		}
+		// Its likeness leads only to the last commit, and only with that one's author and a server's committer.
+		_, email, _ := o.Committer.Split()
+		if commits := o.commits(p); len(commits) > 1 || o.Author != nil || len(email) > 0 || bytes.Equal(source.Author, o.Committer) {
+			next.marks = marksOf(commits)
+		}
 		result.tip, err = squash(d, next, p.own)
 		result.made = []wal.Successor{k.squashedInto(result.tip.id, o.commits(p))}
 		return result, err
@@ -382,13 +389,22 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (outcome, error) {
 		return outcome{}, unlandable("over %d commits cannot be rebased; land them by merge or squash", maxRebasedCommits)
 	}
 	result := outcome{tip: k.tip}
-	var taken []git.ID
+	// taken is the commits that the next copy stands for, and last is those of the latest. The newest is first.
+	var taken, last []git.ID
+	addCopy := func(next commitAt, of []git.ID) (err error) {
+		if len(of) > 1 || likenessesOf(next.Commit) == nil {
+			next.marks = marksOf(of)
+		}
+		result.tip, err = d.addCommit(next)
+		result.made = append(result.made, wal.Successor{Commit: result.tip.id, Of: append(slices.Clip(of), result.tip.id)})
+		return err
+	}
 	for _, next := range slices.Backward(own) {
 		parent, err := d.commit(next.Parents[0])
 		if err := cmp.Or(err, next.checkText()); err != nil {
 			return result, err
 		}
-		taken = append(taken, next.id)
+		taken = slices.Insert(taken, 0, next.id)
 		wasEmpty := next.Tree == parent.Tree
 		if next.Tree, err = merge.Trees(k.ctx, d, parent.Tree, result.tip.Tree, next.Tree); err != nil {
 			return result, err
@@ -398,18 +414,20 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (outcome, error) {
 		}
 		next.Parents = []git.ID{result.tip.id}
 		next.Committer = c.Committer
-		if result.tip, err = d.addCommit(next); err != nil {
+		if err := addCopy(next, taken); err != nil {
 			return result, err
 		}
-		result.made = append(result.made, wal.Successor{Commit: result.tip.id, Of: append(taken, result.tip.id)})
-		taken = nil
+		last, taken = taken, nil
 	}
 	if len(result.made) == 0 {
 		return k.unchanged(git.ID{}), nil
 	}
-	last := &result.made[len(result.made)-1]
-	last.Of = append(last.Of, taken...)
-	return result, nil
+	var err error
+	if len(taken) > 0 { // The last copy is made again, with their marks too.
+		result.made = result.made[:len(result.made)-1]
+		err = addCopy(result.tip, append(taken, last...))
+	}
+	return result, err
 }
 
 // squash gives a commit the author of the source, and the messages of its commits, unless it has its own.

@@ -1,0 +1,86 @@
+package land
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"kedge.dev/kedge/internal/git"
+)
+
+// A copy whose author and committer would not lead to all that it stands for has a header, with a mark for each of those commits.
+// So the record goes wherever Git takes the copy. Anyone can write that header, so it only says where to look. See copies.go.
+
+const (
+	marksHeader = "\nkedge-landed"
+	// maxMarks bounds those of one commit.
+	maxMarks = 16
+)
+
+// markOf is stored in commits, so it is fixed. It hides the id, by which a reader could fetch what a squash has left out.
+func markOf(id git.ID) likeness {
+	sum := sha256.Sum256(id.Bytes())
+	return likeness(binary.BigEndian.Uint64(sum[:]))
+}
+
+// marksOf takes the newest commit first. Of too many it keeps that and the oldest, on which the others build.
+func marksOf(commits []git.ID) (marks []likeness) {
+	for i, id := range commits {
+		if i == 0 || len(commits)-i < maxMarks {
+			marks = append(marks, markOf(id))
+		}
+	}
+	return marks
+}
+
+func withMarks(body []byte, marks []likeness) []byte {
+	if len(marks) == 0 {
+		return body
+	}
+	header, end := []byte(marksHeader), bytes.Index(body, []byte("\n\n"))
+	for _, mark := range marks {
+		header = fmt.Appendf(header, " %016x", uint64(mark))
+	}
+	return slices.Insert(body, end, header...)
+}
+
+func marksIn(body []byte) (marks []likeness) {
+	headers, _, _ := bytes.Cut(body, []byte("\n\n"))
+	_, value, _ := bytes.Cut(headers, []byte(marksHeader+" "))
+	value, _, _ = bytes.Cut(value, []byte("\n"))
+	for word := range bytes.FieldsSeq(value) {
+		mark, err := strconv.ParseUint(string(word), 16, 64)
+		if err != nil || len(marks) == maxMarks {
+			break
+		}
+		marks = append(marks, likeness(mark))
+	}
+	return marks
+}
+
+// hasMarked reports whether a commit with another's mark has made that one's changes from a base, or had them already.
+func (k *stack) hasMarked(d *draft, made, parent, from, c commitAt) (is bool, err error) {
+	for _, trees := range [][2]git.ID{{made.Tree, parent.Tree}, {made.Tree, made.Tree}, {parent.Tree, parent.Tree}} {
+		if is, err = k.mergesTo(d, trees[0], from.Tree, trees[1], c.Tree); is || err != nil {
+			break
+		}
+	}
+	return is, err
+}
+
+// checkNoPartLanded refuses a source if one of some commits has its mark on a squash that may have a part of its changes.
+func (k *stack) checkNoPartLanded(d *draft, p parting, commits []commitAt) error {
+	for _, c := range commits {
+		squashes, err := k.unrecordedAlike(d, p, markOf(c.id))
+		for i := 0; i < len(squashes) && err == nil; i++ {
+			_, err = k.hasChanges(d, p, squashes[i], c.id)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
