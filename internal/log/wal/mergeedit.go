@@ -16,6 +16,8 @@ type queueEdit struct {
 	err   error
 	// ended is the landings that have been taken out of the queue, and are to end once it is stored.
 	ended []WaitChange
+	// blamed is that of the entry's [QueueStep].
+	blamed []git.ID
 }
 
 func (s *State) editQueue(event *Event, branch string) *queueEdit {
@@ -167,7 +169,7 @@ func (q *queueEdit) narrowSearches() {
 	searches, cleared := q.Searches, q.Cleared
 	q.Searches, q.Cleared = nil, nil
 	for i, before := range searches {
-		suspects := q.narrow(before)
+		suspects, failed := q.narrow(before)
 		if suspects == nil {
 			continue
 		}
@@ -177,27 +179,31 @@ func (q *queueEdit) narrowSearches() {
 			}
 			cleared[i] = append(slices.Clip(cleared[i]), m.Position)
 		}
+		// Only a server can see whether the cleared landings may still land.
+		if len(suspects) == 1 && (len(cleared[i]) == 0 || slices.Contains(q.blamed, suspects.Commit())) {
+			reason := "a check has failed once it was merged with other changes, as " + suspects.Commit().String() + ": " + failed
+			q.ended = append(q.ended, WaitChange{Wait: q.wait(suspects[0].Position), Reason: reason})
+			continue
+		}
 		q.Searches, q.Cleared = append(q.Searches, suspects), append(q.Cleared, cleared[i])
 	}
 }
 
-// narrow frees the suspects that the checks have cleared, and returns the rest, or nil once the search is over.
-func (q *queueEdit) narrow(suspects Members) Members {
+// narrow frees the suspects that the checks have cleared, and returns the rest, if any, and the check that those have failed.
+func (q *queueEdit) narrow(suspects Members) (_ Members, failed string) {
 	state, failed := q.stateOf(suspects.Commit())
 	if state != CheckFailure { // CI has taken its word back.
 		q.release(suspects)
-		return nil
+		return nil, ""
 	}
 	if len(suspects) == 1 {
-		reason := "a check has failed once it was merged with other changes, as " + suspects.Commit().String() + ": " + failed
-		q.ended = append(q.ended, WaitChange{Wait: q.wait(suspects[0].Position), Reason: reason})
-		return nil
+		return suspects, failed
 	}
 	passed, end := 0, len(suspects)
 	for _, n := range suspects.probes() {
 		state, _ := q.stateOf(suspects[n-1].New)
 		if state == CheckPending {
-			return suspects
+			return suspects, failed
 		} else if state == CheckFailure {
 			end = n
 			break

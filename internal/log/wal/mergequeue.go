@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -14,8 +15,8 @@ import (
 // its members become a search, and those of the others are free again. A search tests the commits between its members,
 // apart from the chain, so one culprit sets the chain back only once.
 //
-// The log draws every conclusion that needs no objects and no tokens, in the entry that brings the news. [Queue.Next]
-// says what is left for a server, and a [QueueStep] is that. See journal/decisions/merge-queue.md.
+// The log draws every conclusion that needs no objects and no tokens, in the entry that brings the news. [Queue.Next] and
+// [Queue.Culprits] say what is left for a server, and a [QueueStep] is that. See journal/decisions/merge-queue.md.
 
 // CandidatePrefix starts the name of each candidate's ref.
 const CandidatePrefix = "refs/queue/"
@@ -90,7 +91,7 @@ type Move struct {
 	Build, Tidy bool
 }
 
-// Next returns the zero Move if the queue can only wait.
+// Next returns the zero Move if the chain can only wait.
 func (q Queue) Next() Move {
 	failed := false
 	for i, c := range slices.Backward(q.Chain) {
@@ -105,6 +106,23 @@ func (q Queue) Next() Move {
 		return Move{Build: true}
 	}
 	return Move{Tidy: q.Untidy}
+}
+
+// Culprits returns the commits of the searches that have one suspect left, each with the landings that it has cleared.
+// That suspect may have failed only beside those, so it is dropped once a step says that they may all still land.
+func (q Queue) Culprits() iter.Seq2[git.ID, []Position] {
+	return func(yield func(git.ID, []Position) bool) {
+		for i, cleared := range q.Cleared {
+			if len(q.Searches[i]) == 1 && !yield(q.Searches[i].Commit(), cleared) {
+				return
+			}
+		}
+	}
+}
+
+// HasCulprits reports whether a server is to ask that.
+func (q Queue) HasCulprits() bool {
+	return slices.ContainsFunc(q.Searches, func(suspects Members) bool { return len(suspects) == 1 })
 }
 
 // Tail returns the commit on which the next candidate is made, given the branch's value.

@@ -98,6 +98,10 @@ func (p *platform) nextStep() *Entry {
 	q, _ := p.QueueOf(main)
 	k, branch := &QueueStep{}, Update{Name: main, Old: p.tip(), New: p.tip()}
 	switch move := q.Next(); {
+	case q.HasCulprits():
+		for commit := range q.Culprits() {
+			k.Blamed = append(k.Blamed, commit)
+		}
 	case move.Land > 0:
 		for _, m := range q.Passed(move.Land) {
 			k.Landed = append(k.Landed, QueuedLanding{Position: m.Position})

@@ -19,6 +19,8 @@ type QueueStep struct {
 	// Parked is the free landings that fit on the branch, and not on the chain. They are free again when that lands or is cut.
 	Parked []Position `cbor:"5,keyasint,omitempty"`
 	Ended  []Ending   `cbor:"6,keyasint,omitempty"`
+	// Blamed, from format 10 on, is those of [Queue.Culprits] whose cleared landings may all still land.
+	Blamed []git.ID `cbor:"7,keyasint,omitempty"`
 
 	// Believed is as in a [Stack].
 	Believed bool `cbor:"-"`
@@ -99,6 +101,7 @@ func (k *QueueStep) judge(q *queueEdit, branch Update) (Code, error) {
 func (p *Push) applyQueueStep(s *State, e *Entry) (Verdict, error) {
 	k, branch, event := p.Queue, p.Updates[0], Event{Kind: EventPush}
 	q := s.editQueue(&event, branch.Name)
+	q.blamed = k.Blamed
 	if v, err := p.checkServersRefs(s); err != nil || v.Code != Accepted {
 		return v, err
 	}

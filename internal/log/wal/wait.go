@@ -82,7 +82,7 @@ type WaitCounts struct {
 
 // HasReadyLandings reports whether there is work for a server.
 func (f *Facts) HasReadyLandings() bool {
-	mayMove := func(q Queue) bool { return q.Next() != Move{} }
+	mayMove := func(q Queue) bool { return q.Next() != Move{} || q.HasCulprits() }
 	return f.Life == Alive && (f.Gate.WaitCounts.Ready+f.Gate.WaitCounts.Spent > 0 || slices.ContainsFunc(f.Gate.Queues, mayMove))
 }
 

@@ -44,9 +44,13 @@ func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) error {
 		}
 		moved := false
 		for _, q := range state.Gate.Queues {
+			if q.HasCulprits() { // It is a step of its own, so that a fork which cannot be read holds up no other.
+				moved = true
+				err = errors.Join(err, l.advance(ctx, p, q.Branch, (*step).blame))
+			}
 			if q.Next() != (wal.Move{}) {
 				moved = true
-				err = errors.Join(err, l.advance(ctx, p, q.Branch))
+				err = errors.Join(err, l.advance(ctx, p, q.Branch, (*step).move))
 			}
 		}
 		if state.Gate.WaitCounts.Spent > 0 {
@@ -69,8 +73,11 @@ func deleteSpent(ctx context.Context, p *propose.Proposer) error {
 	})
 }
 
+// A plan fills in a step, and reports whether that is to be logged.
+type plan func(*step) (bool, error)
+
 // advance takes one step, unless the log has moved on meanwhile.
-func (l *Lander) advance(ctx context.Context, p *propose.Proposer, name string) error {
+func (l *Lander) advance(ctx context.Context, p *propose.Proposer, name string, decide plan) error {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	thorough := false
@@ -79,7 +86,7 @@ func (l *Lander) advance(ctx context.Context, p *propose.Proposer, name string) 
 		defer done()
 		k := &step{Lander: l, ctx: ctx, target: &at{Target: p, snapshot: s}, snapshot: s, thorough: thorough}
 		k.queue, _ = s.QueueOf(name)
-		err := k.take(p)
+		err := k.take(p, decide)
 		switch refused, isRefusal := errors.AsType[*push.Refusal](err); {
 		case !isRefusal:
 			return err
@@ -111,24 +118,13 @@ type step struct {
 	grants []*auth.Grant
 }
 
-func (k *step) take(p *propose.Proposer) error {
+func (k *step) take(p *propose.Proposer, decide plan) error {
 	ref, _, err := k.snapshot.Refs.Get(k.queue.Branch)
 	if err != nil {
 		return err
 	}
 	k.update = wal.Update{Name: k.queue.Branch, Old: ref.ID, New: ref.ID}
-	switch move := k.queue.Next(); {
-	case move.Land > 0:
-		err = k.land(k.queue.Passed(move.Land))
-	case move.Build:
-		if err = k.build(); err != nil && k.queue.Untidy {
-			k.QueueStep, k.objects = wal.QueueStep{}, nil
-			err = nil // A search need not wait for that.
-		}
-	case !move.Tidy:
-		return nil
-	}
-	if err != nil {
+	if isNeeded, err := decide(k); err != nil || !isNeeded {
 		return err
 	}
 	updates, err := k.snapshot.CandidateUpdates(k.queue.After(&k.QueueStep, k.update.New))
@@ -151,6 +147,53 @@ func (k *step) take(p *propose.Proposer) error {
 	}
 	_, err = push.Do(k.ctx, &guarded{at: k.target, lander: k.Lander, replica: p, grants: k.grants, format: p.Format()}, r)
 	return err
+}
+
+func (k *step) move() (isNeeded bool, err error) {
+	move := k.queue.Next()
+	switch {
+	case move.Land > 0:
+		err = k.land(k.queue.Passed(move.Land))
+	case move.Build:
+		if err = k.build(); err != nil && k.queue.Untidy {
+			k.QueueStep, k.objects = wal.QueueStep{}, nil
+			err = nil // A search need not wait for that.
+		}
+	}
+	return move != wal.Move{}, err
+}
+
+// blame has each search's culprit dropped, unless a landing beside which it has failed may no longer land. It drops
+// that one instead, which ends the search.
+func (k *step) blame() (isNeeded bool, failure error) {
+	var waits []wal.Wait
+	inDoubt := map[wal.Position]bool{}
+	for _, cleared := range k.queue.Culprits() {
+		for _, position := range cleared {
+			w, err := k.snapshot.Waits().At(k.queue.Branch, position)
+			if err != nil {
+				return false, err
+			} else if w.Position != 0 && !inDoubt[position] { // Otherwise it has landed, or is listed already.
+				waits, inDoubt[position] = append(waits, w), true
+			}
+		}
+	}
+	for _, t := range k.resume(k.ctx, k.snapshot.Repo, waits...) {
+		reason, err := reasonOf(t.err)
+		if reason != "" {
+			k.Ended = append(k.Ended, wal.Ending{Position: t.Position, Reason: reason})
+		}
+		inDoubt[t.Position], failure = t.err != nil, cmp.Or(failure, err)
+	}
+	for commit, cleared := range k.queue.Culprits() {
+		if !slices.ContainsFunc(cleared, func(p wal.Position) bool { return inDoubt[p] }) {
+			k.Blamed = append(k.Blamed, commit)
+		}
+	}
+	if len(k.Ended)+len(k.Blamed) > 0 {
+		return true, nil
+	}
+	return false, failure
 }
 
 // obstacleTo returns the ref, if any, that keeps a candidate's from being made.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -47,20 +46,37 @@ func TestAQuestionTellsOfAnEndFromBelowFormat10(t *testing.T) {
 	contains(t, g.push(change, "wait"), "was dropped: it was cancelled")
 }
 
-func TestNoChangeIsDroppedBesideOneWhoseTokenHasEnded(t *testing.T) {
-	c, admins := start(t, 1)
-	a := admins[0]
-	a.create()
-	a.tell(a.commit("x", "x", "x").ID, "success")
-	a.tell(a.commit("y", "y", "y").ID, "success")
-	a.ok("PATCH "+web+"/settings", strings.Replace(withQueue, `"ci"`, `"held"`, 1))
-	token := c.Mint(auth.Grant{Repos: []string{"acme/web"}, Access: auth.Write})
-	a.with(token).enqueue("x", "")
-	innocent := a.enqueue("y", "")
-	a.ok("PATCH "+web+"/settings", withQueue)
-	a.awaitCandidate(innocent)
-	a.ok("POST tokens/revoke", fmt.Sprintf(`{"token": %q}`, token))
-	a.testUntilIdle()
-	end := a.outcome(innocent)
-	knownbug.ShowsIf(t, "withdrawn-fork-change-gets-another-dropped", end.State == "dropped", end.Reason)
+// The changes x and y fail only together, and x is ahead.
+func TestNoChangeIsDroppedBesideOneThatCanNoLongerLand(t *testing.T) {
+	for _, news := range []string{"none", "revoked", "moved", "deleted"} {
+		t.Run(news, func(t *testing.T) {
+			c, admins := start(t, 1)
+			a := admins[0]
+			a.create()
+			x := a.commit("x", "x", "x").ID
+			a.tell(x, "success")
+			a.tell(a.commit("y", "y", "y").ID, "success")
+			a.ok("POST "+web+"/forks", `{"name": "acme/fork"}`)
+			a.ok("PATCH "+web+"/settings", strings.Replace(withQueue, `"ci"`, `"held"`, 1))
+			token := c.Mint(auth.Grant{Repos: []string{"acme/*"}, Access: auth.Write})
+			first := a.with(token).enqueue("x", `, "source_repo": "acme/fork"`)
+			second := a.enqueue("y", "")
+			a.ok("PATCH "+web+"/settings", withQueue)
+			a.awaitCandidate(second)
+			switch fork := c.Clone(t, c.Servers[0].Remote("acme/fork")); news {
+			case "revoked":
+				a.ok("POST tokens/revoke", fmt.Sprintf(`{"token": %q}`, token))
+			case "moved":
+				fork.Git("push", "--force", "origin", "origin/y:refs/heads/x")
+			case "deleted":
+				fork.Git("push", "origin", ":x")
+			}
+			a.testUntilIdle()
+			want := "dropped landed"
+			if news == "none" {
+				want = "landed dropped"
+			}
+			equal(t, "the outcomes", fmt.Sprint(a.outcome(first).State, " ", a.outcome(second).State), want)
+		})
+	}
 }
