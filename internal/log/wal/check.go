@@ -59,6 +59,8 @@ type Check struct {
 	UnixMillis int64  `cbor:"8,keyasint,omitempty"`
 	// FollowsFailure, from format 10 on, marks a pending check whose actor's last result was a failure.
 	FollowsFailure bool `cbor:"9,keyasint,omitempty"`
+	// FollowsSuccess is the same for a success.
+	FollowsSuccess bool `cbor:"10,keyasint,omitempty"`
 }
 
 // A RequiredCheck is one that a [Protection] asks for.
@@ -110,13 +112,13 @@ func (c *Check) apply(s *State, e *Entry) (Verdict, error) {
 			}
 		}
 	}
-	stored.FollowsFailure = false
+	stored.FollowsFailure, stored.FollowsSuccess = false, false
 	if e.Format >= Format10 && c.State == CheckPending {
 		for last, err := range s.Checks().under(stored.key()) {
 			if err != nil {
 				return Verdict{}, err
 			}
-			stored.FollowsFailure = last.hasFailed()
+			stored.FollowsFailure, stored.FollowsSuccess = last.hasFailed(), last.hasPassed()
 		}
 	}
 	s.setRow(stored.key(), stored)
@@ -150,21 +152,32 @@ func (c Checks) JudgeReport(report Check, decided Position) (_ Code, original Po
 }
 
 func (c *Check) hasFailed() bool { return c.State == CheckFailure || c.FollowsFailure }
+func (c *Check) hasPassed() bool { return c.State == CheckSuccess || c.FollowsSuccess }
 
-// OverrulesFailure reports whether a report is a success that would take the place of a failure, which may be the newer word.
-func (c Checks) OverrulesFailure(report Check) (bool, error) {
+// MayBeLate reports whether a report is a success that would take the place of what may be a newer word: a failure,
+// or the pending of a run that has begun since the check passed.
+func (c Checks) MayBeLate(report Check) (bool, error) {
 	if report.State != CheckSuccess {
 		return false, nil
 	}
+	var (
+		latest    Check
+		hasPassed bool
+	)
 	for other, err := range c.under(namedChecksKey(report.Commit, report.Name)) {
-		if err != nil {
+		switch {
+		case err != nil:
 			return false, err
-		}
-		if other.hasFailed() && (other.Actor == report.Actor || c.state.Settings.weighs(report.Name, report.Actor, other.Actor)) {
+		case other.Actor != report.Actor && !c.state.Settings.weighs(report.Name, report.Actor, other.Actor):
+			continue
+		case other.hasFailed():
 			return true, nil
+		case other.Version > latest.Version:
+			latest = other
 		}
+		hasPassed = hasPassed || other.hasPassed()
 	}
-	return false, nil
+	return hasPassed && latest.State == CheckPending, nil
 }
 
 // weighs reports whether two actors' words on a check are rivals. A reporter that a protection leaves out cannot hold up one that it names.

@@ -139,13 +139,13 @@ func reportCheck(x *exchange) error {
 	return x.reply(http.StatusCreated, Logged{verdict.Position})
 }
 
-// checkOverruling treats a success after a failure as the loosening of a protection. The log refuses one for a failure that comes later still.
+// checkOverruling treats a success that may be late as the loosening of a protection. The log refuses one for a report that comes later still.
 func (x *exchange) checkOverruling(s *wal.State, check wal.Check) error {
 	check.Actor = x.caller.Actor()
-	if overrules, err := s.Checks().OverrulesFailure(check); err != nil || !overrules {
+	if overrules, err := s.Checks().MayBeLate(check); err != nil || !overrules {
 		return err
 	}
-	return x.requireSince(s.Position, "reports a success for a check that has failed")
+	return x.requireSince(s.Position, "reports a success for a check that has failed or is being run again")
 }
 
 func listChecks(x *exchange) error {

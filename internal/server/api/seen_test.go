@@ -190,7 +190,7 @@ func TestRevisionOfADeletedRepositoryPublishesNoSuccessor(t *testing.T) {
 	}
 }
 
-func TestASuccessAfterAFailureNamesAPosition(t *testing.T) {
+func TestASuccessAfterAnotherResultNamesAPosition(t *testing.T) {
 	c, admins := start(t, 1)
 	a := admins[0]
 	a.create()
@@ -201,6 +201,9 @@ func TestASuccessAfterAFailureNamesAPosition(t *testing.T) {
 	for earlier, isNeeded := range map[string]bool{
 		"ci:pending": false, "ci:success": false, "stranger:failure": false, "ci:failure ci:success": false,
 		"ci:failure": true, "rerun:failure": true, "ci:success ci:failure": true, "ci:failure ci:pending": true, "ci:failure ci:pending ci:pending": true,
+		"ci:pending ci:pending": false, "ci:success stranger:pending": false, "stranger:success ci:pending": false, "rerun:pending ci:success": false,
+		"ci:pending ci:success ci:pending": true, "ci:success ci:pending ci:pending": true, "ci:success rerun:pending": true,
+		"ci:success ci:pending rerun:pending": true,
 	} {
 		commit := a.commit("topic", "f", earlier).ID
 		for word := range strings.FieldsSeq(earlier) {
