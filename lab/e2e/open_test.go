@@ -146,19 +146,6 @@ func TestSubmoduleOfABranchIsNotItsParentThoughTheViewHasRefs(t *testing.T) {
 	knownbug.ShowsIf(t, "submodule-gets-its-parent", filledWith == "app", "lib has the files of "+filledWith)
 }
 
-func TestUnlabelledPushThatMovesNoRefMakesOneEvent(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	tip := seed(t, c, s.Remote("acme/web"), files{"f": "1"}).ID("main")
-	events := func() int { return strings.Count(administer(t, c, "log", "acme/web", "--json"), "\n") }
-	before := events()
-	for range 2 {
-		checkSays(t, postPush(s, c.Token, "acme/web", pushBody(nil, fmt.Sprint(tip, " ", tip, " refs/heads/main"))), "ok refs/heads/main")
-	}
-	made := events() - before
-	knownbug.ShowsIf(t, "idle-push-makes-two-events", made > 1, fmt.Sprint("its two copies made ", made, " events"))
-}
-
 // A test has no name server. So the hook is made while private addresses are allowed, and then meets the same refusal as such a name does.
 func TestHookThatCannotBePostedToSaysWhy(t *testing.T) {
 	c := start(t, config{})

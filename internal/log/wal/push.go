@@ -127,7 +127,8 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	if v, err := p.check(s, e); err != nil || v.Code != Accepted {
 		return v, err
 	}
-	if s.Life == Unborn {
+	isNew, defaultBranch := s.Life == Unborn, s.DefaultBranch
+	if isNew {
 		s.begin(e)
 	}
 	if h, chooses := p.hash(); chooses {
@@ -140,8 +141,17 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	s.keepDropped(p, e)
 	s.deletions.note(s.Position, p.Updates)
 	s.updateDefaultBranch(p, e.Actor)
+	// Neither a receipt nor a ref stops the copies of such a push, so each would have an event.
+	isIdle := e.Request.ID == RequestID{} && !p.movesRef() && !isNew && s.DefaultBranch == defaultBranch
+	if isIdle && e.Format >= Format10 {
+		return verdict(Accepted)
+	}
 	s.Recent.noteUpdates(s, e.Actor, p.Updates)
 	return s.accept(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
+}
+
+func (p *Push) movesRef() bool {
+	return slices.ContainsFunc(p.Updates, func(u Update) bool { return u.Old != u.New })
 }
 
 // Try returns the verdict that a push which only deletes would get at the state's position.

@@ -191,8 +191,8 @@ func (s *State) AcceptancesForgotten(since Position) Position {
 // LimitStamp makes an entry void before the log can forget the acceptance of a copy, if nothing else would
 // stop it then. A push that moves a ref is stopped by that ref's change, however late it is.
 func (e *Entry) LimitStamp() {
-	r, moves := e.Request, func(u Update) bool { return u.Old != u.New }
-	if e.Push != nil && r.ID != (RequestID{}) && r.Key == nil && r.Since != nil && !slices.ContainsFunc(e.Push.Updates, moves) {
+	r := e.Request
+	if e.Push != nil && r.ID != (RequestID{}) && r.Key == nil && r.Since != nil && !e.Push.movesRef() {
 		// No copy's stamp is before Since, and its receipt lasts for two windows. This entry lasts for one.
 		e.ID.Stamp = min(e.ID.Stamp, *r.Since+Window)
 	}
