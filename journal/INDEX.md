@@ -200,10 +200,8 @@
 
 #### Wrong answer
 
-1. [Each copy of an unlabelled push that moves no ref makes an event](bugs/open/idle-push-makes-two-events.md)
-1. [A late success with no position replaces a newer pending](bugs/open/late-success-ends-a-second-run.md)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
-1. [Where no row tells of a landing, some repeats are still not known](bugs/open/unrecorded-landing-with-its-own-people.md)
+1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
 
 #### Security
 
@@ -271,7 +269,6 @@
 1. [An undelete takes over a minute to be refused while the store holds its swaps](bugs/open/undelete-outlasts-an-outage.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
 1. [Many watched repositories fill the memory before any is folded](bugs/open/watched-repositories-refuse-pushes.md)
-1. [A change can be dropped for failing beside one that can no longer land](bugs/open/withdrawn-fork-change-gets-another-dropped.md)
 
 #### Test
 
@@ -499,6 +496,7 @@
 1. [On versitygw, a repository named `.sgwtmp` worked and was never listed](bugs/fixed/hidden-repository-name.md)
 1. [A webhook that was added with `--bucket` never got an event](bugs/fixed/hook-made-on-the-bucket.md)
 1. [A repository's own hook was never told of its undelete](bugs/fixed/hook-misses-undelete.md)
+1. [Each copy of an unlabelled push that moves no ref makes an event](bugs/fixed/idle-push-makes-two-events.md)
 1. [The API ignored some bodies, and let a field in another case replace the first](bugs/fixed/ignored-fields.md)
 1. [The new checks of import and export failed where nothing was wrong, or left a backup's LFS objects out](bugs/fixed/import-checks-refuse-too-much.md)
 1. [An import made a branch that it had left out the default one](bugs/fixed/import-clash-takes-default-branch.md)
@@ -517,6 +515,7 @@
 1. [A late merge from a fork's branch lands what that has gained since](bugs/fixed/late-merge-from-a-fork.md) (the contract)
 1. [A late merge landed a ref that had taken its source's name](bugs/fixed/late-merge-lands-a-newer-namesake.md)
 1. [A late merge landed what its source had gained since](bugs/fixed/late-merge-lands-later-commits.md)
+1. [A late success with no position replaces a newer pending](bugs/fixed/late-success-ends-a-second-run.md)
 1. [A late success replaced a later failure](bugs/fixed/late-success-overrides-a-failure.md)
 1. [LFS links lacked a proxy's prefix](bugs/fixed/lfs-links-lack-the-proxys-prefix.md)
 1. [A mirror left LFS objects that a checkout finds](bugs/fixed/lfs-of-alternates-and-wrong-sizes.md)
@@ -1113,6 +1112,7 @@
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)
 1. [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bugs/fixed/webhook-starvation.md)
+1. [A change can be dropped for failing beside one that can no longer land](bugs/fixed/withdrawn-fork-change-gets-another-dropped.md)
 1. [One wrong clock stopped webhooks](bugs/fixed/wrong-clock-stops-webhooks.md)
 1. [Routine collection found nothing while the default branch kept getting large files](bugs/fixed/young-segments-stop-collection.md)
 1. [A zone that starts all at once has the store throttle everyone](bugs/fixed/zone-returns-at-once.md)

@@ -15,7 +15,7 @@ A chain of candidates, each on the one before, lands all up to the first culprit
 ## What was built
 
 - **The state** is one `wal.Queue` for each branch that has work, in the manifest: up to 32 candidates and 16 searches, each of up to 64 pairs of a position and a commit. The changes are the waiting landings that we had, and those in no candidate are one more row each. A repository with no queue has a nil slice.
-- **The log draws every conclusion** that needs no objects and no tokens, in the entry of the report: cutting the chain, narrowing a search, dropping the culprit. `Queue.Next` is a pure function of that state, and says what is left: land, build, or put the refs right.
+- **The log draws every conclusion** that needs no objects and no tokens, in the entry of the report: cutting the chain, narrowing a search, dropping the culprit, [unless it failed beside changes that still wait](../bugs/fixed/withdrawn-fork-change-gets-another-dropped.md). `Queue.Next` is a pure function of that state, and says what is left: land, build, or put the refs right.
 - **A step is a push.** So collection, the feed, history, hooks and the copy needed no change. The log moves the branch only to a candidate whose own checks it has just judged. A rival's or a late step is refused.
 - **A candidate's ref is named for its commit,** and the refs are derived from the state. One comparison makes the new ones, deletes the old, and clears away those that a fork, an undelete or a restore has brought.
 - **A refusal on the chain is not final,** since the chain may fail. Each change is tried on the branch too, and only that answer drops it. One that fits only there is parked until the chain lands or is cut. It costs a second merge, and saves storing reasons.
