@@ -1,0 +1,68 @@
+package flow
+
+import (
+	"time"
+
+	"kedge.dev/kedge/internal/base/trial"
+)
+
+// When a link is full, all that its connections have on their way beyond its capacity waits in its queue, and a small answer
+// waits behind that. The link may be the clients', and be filled by many servers with one answer each, so link.go cannot see it.
+// So a long answer has only as much on its way as its client has lately taken in a round trip and a little more. While
+// there is no queue, that lets it go ever faster. See journal/decisions/windows.md.
+const (
+	// The first unboundBytes of an answer are left to the kernel, so the fetch of a large push overtakes the clones.
+	unboundBytes = 4 << 20
+	// A window lasts for one and a half of the shortest round trip, and windowSlack. It has at least leastWindowBytes and leastSegments.
+	windowSlack      = 3 * time.Millisecond
+	leastWindowBytes = 128 << 10
+	leastSegments    = 3
+	// It is fitted once in windowPeriod.
+	windowPeriod = 20 * time.Millisecond
+	// A client beyond maxNearTrip has a narrower line than the server's, and may need room to mend its losses.
+	maxNearTrip = 10 * time.Millisecond
+)
+
+// A progress is what the kernel knows of a connection.
+type progress struct {
+	acknowledged int64
+	segmentBytes int
+	shortestTrip time.Duration
+}
+
+// A window bounds the bytes that a connection has sent or queued, and that are not yet acknowledged.
+type window struct {
+	// bytes is zero while there is no bound.
+	bytes int
+	// The period began at began, unless that is zero, when so many bytes had been acknowledged.
+	began        time.Duration
+	acknowledged int64
+}
+
+// next ends a period, and begins another.
+func (w window) next(at time.Duration, p progress) window {
+	next := window{began: at, acknowledged: p.acknowledged}
+	if w.began != 0 && p.shortestTrip <= time.Duration(trial.Int("windownear", int(maxNearTrip/time.Millisecond)))*time.Millisecond {
+		rate := float64(p.acknowledged-w.acknowledged) / (at - w.began).Seconds()
+		lasting := p.shortestTrip*3/2 + time.Duration(trial.Int("windowms", int(windowSlack/time.Millisecond)))*time.Millisecond
+		next.bytes = max(int(rate*lasting.Seconds()), leastWindowBytes, trial.Int("windowsegs", leastSegments)*p.segmentBytes)
+	}
+	return next
+}
+
+// fitWindow comes before each write, which will bring the answer to so many bytes.
+func (c *Conn) fitWindow(sent int64) {
+	var next window
+	if trial.On("window") && sent > int64(trial.Int("windowafter", unboundBytes>>10))<<10 {
+		if c.window.began != 0 && now()-c.window.began < windowPeriod {
+			return
+		}
+		if p, known := c.progress(); known {
+			next = c.window.next(now(), p)
+		}
+	}
+	if next.bytes != c.window.bytes {
+		c.setWindow(next.bytes)
+	}
+	c.window = next
+}
