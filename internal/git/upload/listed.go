@@ -36,3 +36,13 @@ func (r *Request) AsksOnlyForListed(repo Repository, prefixes []string) bool {
 	}
 	return len(missing) == 0
 }
+
+// maxIncrementalWants are few enough to be looked up in turn.
+const maxIncrementalWants = 16
+
+// IsIncremental reports whether a request asks for a few objects, for a client that has whole history and names some of it.
+// Its answer depends on no ref but the tags.
+func (r *Request) IsIncremental() bool {
+	isFew := len(r.wants) > 0 && len(r.wants) <= maxIncrementalWants
+	return r.version == 2 && r.Command == CommandFetch && isFew && len(r.haves) > 0 && len(r.shallows) == 0 && !r.deepens() && !r.waitForDone
+}

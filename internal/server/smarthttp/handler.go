@@ -16,7 +16,7 @@
 // that its next push is shown them (touch.go).
 //
 // Each request can stand alone, so each may go to a different server. On a client's own connection,
-// a fetch may instead have the snapshot of its listing (fetchlisted.go).
+// a fetch may instead have the snapshot of its listing (fetchlisted.go). On any other, its pack may be made while the index is read (fetchearly.go).
 //
 // # What clients can observe
 //
