@@ -63,6 +63,26 @@ func TestLaterReadAnswersForOneThatHangs(t *testing.T) {
 	})
 }
 
+func TestRequestThatALaterReadHasOvertakenNeedsNoThird(t *testing.T) {
+	inWorld(t, func(t *testing.T, writer, reader *server) {
+		writer.tick()
+		var reads atomic.Int64
+		reader.when(indexReads, func(_ context.Context, apply func() error) error {
+			reads.Add(1)
+			return apply()
+		})
+		first := reader.BeginConfirm()
+		must(first.Head(t.Context()))
+		writer.tick()
+		reader.confirm().Release()
+		snap := must(first.Snapshot(t.Context()))
+		defer snap.Release()
+		if snap.Position != 2 || reads.Load() != 2 {
+			t.Errorf("position %d after %d reads, want 2 after 2", snap.Position, reads.Load())
+		}
+	})
+}
+
 // Each read in flight holds a connection, and a fleet shares one store.
 func TestStalledStoreIsNotFloodedWithReads(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {

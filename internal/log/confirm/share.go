@@ -91,10 +91,12 @@ func (r *router) withinShare() bool {
 	return (r.direct.count() < share && r.isLight()) || (trial.On("direct") && r.hasSavings(share))
 }
 
-// hasSavings is false of a server that wants more in a second than they could cover. All the others may want as much.
+// hasSavings allows a part of them that grows with the log's pace. That is all that a server sees of the others' load, so it
+// cannot tell a flood of fetches from a clump of its own. One that wants more than the part covers gets none: all may want as much.
 func (r *router) hasSavings(share int) bool {
-	most := share + min(trial.Int("direct-saved", savedSeconds)*share, maxSavedReads)
-	return r.logPace.perSecond >= steadyReads && !r.isRacing() && r.all.count() < most && r.spentNow(share)+1 <= float64(most)
+	saved := min(trial.Int("direct-saved", savedSeconds)*share, maxSavedReads)
+	most := float64(share) + float64(saved)*max(r.logPace.perSecond, r.logPace.before)/racingEntries
+	return r.logPace.perSecond >= steadyReads && !r.isRacing() && float64(r.all.count()) < most && r.spentNow(share) < most
 }
 
 func (r *router) spentNow(share int) float64 {

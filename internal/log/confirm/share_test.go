@@ -52,7 +52,7 @@ func TestServerSpendsItsSavingsOnlyWhileTheLogIsBusyAndNotRacing(t *testing.T) {
 		least, most              int64
 	}{
 		{"a burst", 750, 18, 1, 18, 18},
-		{"a long load", 750, 18, 20, 20 * share, 20*share + 3*share},
+		{"a long load", 750, 12, 20, 20 * share, 20*share + 3*share},
 		{"a flood", 750, 200, 5, 1, loopReads + 2},
 		{"a quiet log", 0, 18, 1, share, share},
 		{"a racing log", 2250, 18, 1, 1, share},
@@ -74,8 +74,11 @@ func TestServerSpendsItsSavingsOnlyWhileTheLogIsBusyAndNotRacing(t *testing.T) {
 	}
 }
 
-// burst makes the reads of a second of loops, with a fetch more for every third. It returns those of the store, and the calls.
-func (w *world) burst(clients *sync.WaitGroup, dice *rand.Rand, pushes int) (reads, calls int64) {
+// A load is so many of each in a second.
+type load struct{ pushes, fetches int }
+
+// offer makes the reads of a second. It returns those of the store, and the calls.
+func (w *world) offer(clients *sync.WaitGroup, dice *rand.Rand, l load) (reads, calls int64) {
 	command := func(confirms int, isPush bool) {
 		s, after := w.servers[dice.IntN(len(w.servers))], time.Duration(dice.Int64N(int64(time.Second)))
 		clients.Go(func() {
@@ -91,22 +94,23 @@ func (w *world) burst(clients *sync.WaitGroup, dice *rand.Rand, pushes int) (rea
 			}
 		})
 	}
-	for range pushes {
+	for range l.pushes {
 		command(3, true)
 	}
-	for range pushes * 4 / 3 {
+	for range l.fetches {
 		command(2, false)
 	}
 	readsBefore, callsBefore := w.totals()
-	w.grow(pushes, time.Second)
+	w.grow(l.pushes, time.Second)
 	reads, calls = w.totals()
 	return reads - readsBefore, calls - callsBefore
 }
 
 func TestBurstsAreReadDirectlyAndGreaterLoadsThroughPeers(t *testing.T) {
-	const storeReads, burstPushes = 5500, 750
+	const storeReads = 5500
+	calm, burst := load{200, 270}, load{750, 1000}
 	for _, servers := range []int{400, 1000} {
-		for _, pushes := range []int{burstPushes, 3 * burstPushes} {
+		for _, peak := range []load{burst, {2250, 3000}, {200, 5000}} {
 			inWorld(t, servers, func(w *world) {
 				w.giveShares(DefaultDirectReads)
 				for _, s := range w.servers {
@@ -115,10 +119,10 @@ func TestBurstsAreReadDirectlyAndGreaterLoadsThroughPeers(t *testing.T) {
 				var clients sync.WaitGroup
 				defer clients.Wait()
 				dice := rand.New(rand.NewPCG(1, 1))
-				for second, pushes := range []int{200, 200, pushes, pushes} {
-					reads, calls := w.burst(&clients, dice, pushes)
-					t.Logf("%d servers, %d pushes: %d reads, %d calls", servers, pushes, reads, calls)
-					if reads > storeReads || (second <= 2 && pushes <= burstPushes && calls > reads/8) {
+				for second, l := range []load{calm, calm, peak, peak} {
+					reads, calls := w.offer(&clients, dice, l)
+					t.Logf("%d servers, %+v: %d reads, %d calls", servers, l, reads, calls)
+					if reads > storeReads || (second <= 2 && peak == burst && calls > reads/5) {
 						t.Errorf("want at most %d reads, and few calls until a burst is over", storeReads)
 					}
 				}
