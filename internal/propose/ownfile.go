@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/catalog"
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
@@ -53,7 +55,7 @@ func (p *Proposer) UploadAgain(ctx context.Context, cause error, link bucket.Lin
 const maxLooks = 32
 
 // lookFor fails, and holds the repository, if the store has dropped a file that was uploaded for a change which has applied. A bucket that
-// is rolled back between the upload and the swap may have the same index, so nothing else would show it.
+// is rolled back between the upload and the swap may have the same index, so nothing else would show it. An empty key is only written again.
 func (p *Proposer) lookFor(ctx context.Context, uploads []bucket.Link) error {
 	var looks errgroup.Group
 	looks.SetLimit(maxLooks)
@@ -66,20 +68,58 @@ func (p *Proposer) lookFor(ctx context.Context, uploads []bucket.Link) error {
 // lookForOne looks once, and a look that fails proves nothing, unless a stop is the reason. Nor does a miss by itself: this server may have been
 // paused while the file was replaced and swept. But a file that has left the log never returns, so one that a later state names was named at the miss.
 func (p *Proposer) lookForOne(ctx context.Context, link bucket.Link) error {
-	if err := bucket.Look(ctx, p.set.storage, link.Key, bucket.HedgeIf(true)); fence.MayBeStop(err) {
+	if !strings.HasPrefix(link.Key, wal.DataPrefix) {
+		return p.set.LookForEmpty(ctx, link.Key)
+	}
+	if isMissed, err := p.set.Misses(ctx, link.Key); !isMissed {
 		return err
-	} else if !errors.Is(err, bucket.ErrNotFound) {
-		return nil
 	}
 	index, err := p.ConfirmIndex(ctx)
 	if err != nil {
 		return err
 	}
 	// The way to the file can lead through the file itself, which a reader then finds lost.
-	isNamed, err := loss.Linked(ctx, p.Repo(), p.Replica, link)
+	isNamed, err := p.names(ctx, link)
 	if lost, ok := errors.AsType[*loss.Error](err); !isNamed && (!ok || lost.Link.Key != link.Key) {
 		return err
 	}
 	err = fence.Of(p.set.storage).HoldForLoss(ctx, p.Repo(), index, link.Key)
 	return errors.Join(err, fmt.Errorf("the store has dropped a write that it had confirmed: %w", &loss.Error{Repo: p.Repo(), Link: link}))
+}
+
+// names reports whether a state that is read now needs a file.
+func (p *Proposer) names(ctx context.Context, link bucket.Link) (bool, error) {
+	object, isObject := p.Repo().ParseLFSKey(link.Key)
+	if !isObject && wal.KindOf(link.Key) != wal.KindLFSTable {
+		return loss.Linked(ctx, p.Repo(), p.Replica, link)
+	}
+	snap, err := p.Confirm(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer snap.Release()
+	if !isObject {
+		return slices.Contains(snap.KeptLFSTables(), link.Key), nil
+	}
+	named, err := catalog.Find(ctx, p.set.storage, snap.LineageToPush(), []string{object.OID})
+	key, isNamed := named[object.OID]
+	return isNamed && key.String() == link.Key, err
+}
+
+// Misses looks once for a key that was written for a change. A look that fails proves nothing, so it returns only the error of a stop.
+func (s *Set) Misses(ctx context.Context, key string) (bool, error) {
+	err := bucket.Look(ctx, s.storage, key, bucket.HedgeIf(true))
+	if fence.MayBeStop(err) {
+		return false, err
+	}
+	return errors.Is(err, bucket.ErrNotFound), nil
+}
+
+// LookForEmpty writes again an empty key by which servers find a change that has applied, if it is gone. One too many does no harm.
+func (s *Set) LookForEmpty(ctx context.Context, key string) error {
+	isMissed, err := s.Misses(ctx, key)
+	if isMissed {
+		_, err = bucket.Write(ctx, s.storage, key, nil)
+	}
+	return err
 }

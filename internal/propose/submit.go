@@ -165,7 +165,9 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	}
 	e.LimitStamp()
 	p.addTime(&e, base)
-	return wal.Propose(&e)
+	proposal, err := wal.Propose(&e)
+	proposal.Uploads = append(proposal.Uploads, e.OtherWrites(p.Repo())...)
+	return proposal, err
 }
 
 // CheckWritable refuses a change while the store takes no writes. It costs nothing until [Set.DoubtWritable] is called.

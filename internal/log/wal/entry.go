@@ -123,6 +123,8 @@ type Entry struct {
 
 	// Inline is the pack of a push that is small enough to ride in the record.
 	Inline []byte `cbor:"-"`
+	// Stored has the keys that were written for it, and that its other fields do not show to be new. It is not logged.
+	Stored []string `cbor:"-"`
 	// Appendix, unless nil, has that pack instead, and Prefixes is then its [pack.File.AppendPrefixes].
 	Appendix *Appendix `cbor:"-"`
 	Prefixes []byte    `cbor:"-"`

@@ -70,7 +70,7 @@ type Proposal struct {
 	// Generation is the entry's, and Lead its push's.
 	Generation Generation
 	Lead       Position
-	// Uploads is the packs and ref tables that were stored for it.
+	// Uploads is the files that were stored for it. Its proposer adds [Entry.OtherWrites].
 	Uploads []bucket.Link
 	// RecordsToFind is set only by a server of format 8, for a fork. They are its parent's, and may not have been written.
 	RecordsToFind []string
@@ -109,9 +109,44 @@ func (e *Entry) uploads() (links []bucket.Link) {
 		packs = e.Repack.Outputs
 	case e.Seal != nil:
 		packs = e.Seal.Outputs
+	case e.Withhold != nil && e.Withhold.Pack != nil:
+		packs = []*Pack{e.Withhold.Pack}
+	case e.RewriteLFS != nil:
+		for _, table := range e.RewriteLFS.New {
+			links = append(links, table.Link)
+		}
+	case e.Repin != nil:
+		for _, c := range e.Repin.Copies {
+			links = append(links, bucket.Link{Key: c.To})
+		}
 	}
 	for _, p := range packs {
 		links = append(links, p.Link)
+	}
+	return links
+}
+
+// OtherWrites returns [Entry.Stored], and the markers that were stored for the entry. The links have only keys.
+func (e *Entry) OtherWrites(repo Repo) (links []bucket.Link) {
+	for _, key := range e.Stored {
+		links = append(links, bucket.Link{Key: key})
+	}
+	mark := func(id string) {
+		if id != "" {
+			links = append(links, bucket.Link{Key: repo.HookKey(id)})
+		}
+	}
+	switch {
+	case e.Subscribe != nil:
+		mark(e.Subscribe.Hook.ID)
+	case e.BeginWait != nil:
+		mark(e.BeginWait.Marker)
+	case e.Push != nil && e.Push.Wait != nil:
+		mark(e.Push.Wait.Marker)
+	case e.Fork != nil:
+		for _, hook := range e.Fork.Hooks {
+			mark(hook.ID)
+		}
 	}
 	return links
 }

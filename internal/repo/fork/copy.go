@@ -104,10 +104,16 @@ func (f *forker) copyForUndelete(ctx context.Context, fork *wal.Fork, child *wal
 	defer c.Close()
 	c.Task = jobs.TaskFork
 	original := wal.FileSet{Keys: fork.Part().Keys()}
-	if err := scratch.Guard(func() error { return c.copyAll(ctx, fork) }); err != nil {
+	err = scratch.Guard(func() (err error) {
+		if err = c.copyAll(ctx, fork); err == nil {
+			copies, err = c.copyLFS(ctx, fork)
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(fork.Part().Keys(), original.Has), nil
+	return append(copies, slices.DeleteFunc(fork.Part().Keys(), original.Has)...), nil
 }
 
 func (c copier) copyAll(ctx context.Context, fork *wal.Fork) (err error) {
@@ -132,7 +138,7 @@ func (c copier) copyAll(ctx context.Context, fork *wal.Fork) (err error) {
 		return err
 	}
 	fork.Past = fork.Past.Using(copies)
-	return c.copyLFS(ctx, fork)
+	return nil
 }
 
 func (c copier) copyPast(ctx context.Context, past wal.Past) (copies []wal.FileCopy, _ error) {
@@ -215,18 +221,19 @@ func writePack(ctx context.Context, w io.Writer, file *pack.File) error {
 	return err
 }
 
-func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) error {
+// copyLFS returns the keys of the objects that it has copied.
+func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) ([]string, error) {
 	if !c.lacksLFS(fork.Ancestors) {
-		return nil
+		return nil, nil
 	}
-	keys, err := c.CopyUnpinnedLFS(ctx, fork.Ancestors, c.state, c.unpinned)
+	keys, copies, err := c.CopyUnpinnedLFS(ctx, fork.Ancestors, c.state, c.unpinned)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	was := fork.Ancestors[0].LFS
 	e, err := catalog.Replace(ctx, c.Bucket, c.state, was, keys)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fork.CopiesLFS = e.RewriteLFS.Copies
 	fork.Ancestors = slices.Clone(fork.Ancestors)
@@ -240,5 +247,5 @@ func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) error {
 			fork.Ancestors[i].Copied = true
 		}
 	}
-	return nil
+	return copies, nil
 }

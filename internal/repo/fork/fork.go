@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -149,6 +150,11 @@ type draft struct {
 	from wal.Position
 	// source is the parent's state, of which only the facts may be used.
 	source *wal.State
+	// copies is the keys of the files that it could not pin, and has stored itself. Pinned is the others.
+	copies []string
+	pinned usage
+	// lookForTrail is set if it Replaces.
+	lookForTrail trail.Look
 }
 
 func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) {
@@ -158,16 +164,22 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		enlisted bool
 		// listed is the parent's index, as it was once the fork could be found.
 		listed commit.Head
+		// expiry and listKeys are the empty keys that the notes have written.
+		expiry, listKeys []string
 	)
 	if f.LifetimeSeconds > 0 {
 		// It is due at once, so that the fork gets a date even if this server dies.
-		notes.Go(func() error { return f.NoteExpiry(ctx, child, 0) })
+		notes.Go(func() error {
+			key, err := f.NoteExpiry(ctx, child, 0)
+			expiry = []string{key}
+			return err
+		})
 	}
 	err := f.parent.Step(ctx, jobs.TaskFork, func(ctx context.Context, snap *replica.Snapshot) (err error) {
 		if ancestors := f.ancestorsIn(snap); !enlisted && len(ancestors) > 0 {
 			enlisted = true
 			notes.Go(func() (err error) {
-				if err = f.forkList().enlist(ctx, child, ancestors); err == nil && f.deleted == 0 {
+				if listKeys, err = f.forkList().enlist(ctx, child, ancestors); err == nil && f.deleted == 0 {
 					listed, err = f.parent.Replica.BeginConfirmPatiently().Head(ctx) // Or each fork of a template would read its index.
 				}
 				return err
@@ -187,13 +199,13 @@ func (f *forker) attempt(ctx context.Context, child *wal.State) (Result, error) 
 		f.withdraw(ctx, d.Pins...)
 		return Result{}, err
 	}
-	verdict, err := f.child.Propose(ctx, child, wal.Entry{Fork: d.Fork})
+	verdict, err := f.child.Propose(ctx, child, wal.Entry{Fork: d.Fork, Stored: d.copies})
 	switch {
 	case errors.Is(err, replica.ErrUnknown):
 	case err != nil || verdict.Code != wal.Accepted:
 		f.withdraw(ctx, d.Pins...)
-	case d.Replaces:
-		if err = f.Guard(ctx, child.Repo); err != nil {
+	default:
+		if err = f.lookAfterSwap(ctx, child.Repo, d, slices.Concat(expiry, listKeys)); err != nil {
 			err = replica.Unknown(err)
 		}
 	}
@@ -210,10 +222,11 @@ func (f *forker) ancestorsIn(snap *replica.Snapshot) []wal.Ancestor {
 }
 
 // NoteExpiry has the fork that a log has, or is about to have, looked at once the ticks have counted a time.
-func (s *Service) NoteExpiry(ctx context.Context, fork *wal.State, after time.Duration) error {
+func (s *Service) NoteExpiry(ctx context.Context, fork *wal.State, after time.Duration) (key string, err error) {
 	due := s.Replicas.Config().Clock.Now().Add(after).Since(0)
-	_, err := bucket.Write(ctx, s.Bucket, wal.ExpiryNote{Due: wal.Tick(due.Milliseconds()), Repo: fork.Repo, Generation: fork.Generation}.Key(), nil)
-	return err
+	key = wal.ExpiryNote{Due: wal.Tick(due.Milliseconds()), Repo: fork.Repo, Generation: fork.Generation}.Key()
+	_, err = bucket.Write(ctx, s.Bucket, key, nil)
+	return key, err
 }
 
 func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.State) (d draft, err error) {
@@ -241,6 +254,7 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 	holder := wal.Holder{Repo: child.Repo, Generation: child.Generation, Nonce: wal.NewNonce()}
 	wanted := usageOf(append(d.Fork.Part().Keys(), wal.DerivedKeys(d.Derived)...), d.Ancestors)
 	own, sourcePins := wanted[snap.Repo], d.Pins
+	d.pinned = maps.Clone(wanted)
 	delete(wanted, snap.Repo)
 	if f.deleted != 0 && len(sourcePins) == 0 {
 		if sourcePins, err = f.membershipsFor(ctx, snap.Repo, wanted); err != nil {
@@ -260,9 +274,13 @@ func (f *forker) draft(ctx context.Context, snap *replica.Snapshot, child *wal.S
 		var copies []string
 		copies, err = f.doWithout(ctx, d.Fork, child, wal.FileSet{Keys: wanted.keys()})
 		d.Replaces = len(copies) > 0 && child.Repo == snap.Repo
+		d.copies = slices.DeleteFunc(copies, wal.IsFolder)
+		for owner, files := range wanted {
+			d.pinned.strike(owner, files)
+		}
 	}
 	if deleted := d.Ancestors[0].Through; err == nil && d.Replaces {
-		err = trail.Keeper{Bucket: f.Bucket, Replicas: f.Replicas}.KeepDeleted(ctx, snap, deleted, deleted)
+		d.lookForTrail, err = trail.Keeper{Bucket: f.Bucket, Replicas: f.Replicas}.KeepDeleted(ctx, snap, deleted, deleted)
 	}
 	if err != nil {
 		f.withdraw(ctx, d.Pins...)

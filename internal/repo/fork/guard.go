@@ -104,7 +104,8 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 	if err != nil || len(wanted) == 0 {
 		return err
 	}
-	if err := s.forkList().enlist(ctx, snap.State, snap.Descent.Ancestors); err != nil { // It is of format 4, or has been purged.
+	listed, err := s.forkList().enlist(ctx, snap.State, snap.Descent.Ancestors) // It is of format 4, or has been purged.
+	if err != nil {
 		return err
 	}
 	holder := wal.Holder{Repo: snap.Repo, Generation: snap.Generation, Nonce: wal.NewNonce()}
@@ -121,7 +122,7 @@ func (s *Service) makeSafe(ctx context.Context, j *jobs.Job, snap *replica.Snaps
 	if err != nil || len(joined) == 0 {
 		return err
 	}
-	return j.Propose(ctx, snap.State, wal.Entry{Repin: &wal.Repin{Pins: slices.Concat(pins, joined)}})
+	return j.Propose(ctx, snap.State, wal.Entry{Repin: &wal.Repin{Pins: slices.Concat(pins, joined)}, Stored: listed})
 }
 
 // copyUnpinnedPast removes from unpinned what it has copied.
@@ -145,9 +146,9 @@ func (s *Service) copyUnpinned(ctx context.Context, j *jobs.Job, snap *replica.S
 		return nil, err
 	}
 	if lineage := c.state.Lineage(); c.lacksLFS(lineage) {
-		keys, err := c.CopyUnpinnedLFS(ctx, lineage, c.state, c.unpinned)
+		keys, copies, err := c.CopyUnpinnedLFS(ctx, lineage, c.state, c.unpinned)
 		if err == nil {
-			err = c.ReplaceLFS(ctx, c.state, keys)
+			err = c.ReplaceLFS(ctx, c.state, keys, copies...)
 		}
 		if err != nil {
 			return nil, err

@@ -66,16 +66,17 @@ func entriesOf(s *wal.State) (entries []entry) {
 }
 
 // enlist writes the keys of the repository that a log has, or is about to have.
-func (s forkList) enlist(ctx context.Context, fork *wal.State, ancestors []wal.Ancestor) error {
+func (s forkList) enlist(ctx context.Context, fork *wal.State, ancestors []wal.Ancestor) (keys []string, _ error) {
 	for _, e := range entriesIn(slices.Concat(fork.Lineage()[:1], ancestors)) {
 		if e.name != fork.Repo {
 			continue
 		}
 		if _, err := bucket.Write(ctx, s.Bucket, e.key(fork.Generation), nil); err != nil {
-			return err
+			return nil, err
 		}
+		keys = append(keys, e.key(fork.Generation))
 	}
-	return nil
+	return keys, nil
 }
 
 // ListedIn returns the name that a key lists under a parent. It reports false for any other key.

@@ -66,6 +66,7 @@ func (c checkpointer) install(without []string) (err error) {
 		if _, err := bucket.Write(c.ctx, c.Bucket, c.Repo.ErasedKey(), nil); err != nil {
 			return err
 		}
+		*c.uploads = append(*c.uploads, bucket.Link{Key: c.Repo.ErasedKey()})
 	}
 	m := &wal.Manifest{Position: s.Position, Facts: s.Facts}
 	if m.Tables, err = c.flushRefs(without); err != nil {

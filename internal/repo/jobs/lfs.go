@@ -139,21 +139,22 @@ func (j *Job) namesAllLFS(ctx context.Context, snap *replica.Snapshot, keys []wa
 	return all, err
 }
 
-// ReplaceLFS gives a living repository a catalog of those keys.
-func (j *Job) ReplaceLFS(ctx context.Context, s *wal.State, keys []wal.LFSKey) error {
+// ReplaceLFS gives a living repository a catalog of those keys. Copies is the ones that were stored for it.
+func (j *Job) ReplaceLFS(ctx context.Context, s *wal.State, keys []wal.LFSKey, copies ...string) error {
 	e, err := catalog.Replace(ctx, j.Bucket, s, s.LineageToPush()[0].LFS, keys)
 	if err != nil {
 		return err
 	}
+	e.Stored = copies
 	return j.Propose(ctx, s, e)
 }
 
 // CopyUnpinnedLFS returns the keys of a lineage, once those under an unpinned prefix have been copied to the folder that takes
 // the uploads of s. A lost object keeps its key, where a repair can put it back.
-func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.State, unpinned []string) ([]wal.LFSKey, error) {
+func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.State, unpinned []string) (_ []wal.LFSKey, copies []string, _ error) {
 	keys, err := j.SalvageLFS(ctx, lineage, s, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	objects, err := StatLFS(ctx, j.Bucket, keys)
 	for i := 0; i < len(objects) && err == nil; i++ {
@@ -165,9 +166,10 @@ func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wa
 				keys[i].Private = wal.PrivateLFS{Uploader: by, Size: object.Size, Unconfirmed: format >= wal.Format10}
 			}
 			err = j.copyLFSObject(ctx, object, keys[i])
+			copies = append(copies, keys[i].String())
 		}
 	}
-	return keys, err
+	return keys, copies, err
 }
 
 func (j *Job) copyLFSObject(ctx context.Context, from LFSObject, to wal.LFSKey) error {

@@ -311,14 +311,15 @@ func (r remover) ban(ctx context.Context, s *wal.State, k kinfolk, has stock) er
 // giveUpDeleted ends the retention of the repository that was deleted at a position.
 func (r remover) giveUpDeleted(ctx context.Context, deleted wal.Position) error {
 	return r.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
-		if err := r.trail().KeepDeleted(ctx, snap, deleted, deleted); err != nil {
+		look, err := r.trail().KeepDeleted(ctx, snap, deleted, deleted)
+		if err != nil {
 			return err
 		}
 		if snap.Life != wal.Deleted || snap.Log.Deleted != deleted {
-			return r.Propose(ctx, snap.State, wal.Entry{Forget: &wal.Forget{Through: deleted, Alone: true}})
+			return cmp.Or(r.Propose(ctx, snap.State, wal.Entry{Forget: &wal.Forget{Through: deleted, Alone: true}}), look(ctx))
 		}
-		_, err := r.Submit(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed, Alone: true}})
-		return cmp.Or(err, errOvertaken) // That entry forgets its own verdict.
+		_, err = r.Submit(ctx, snap.State, wal.Entry{Purge: &wal.Purge{Deleted: snap.Changed, Alone: true}})
+		return cmp.Or(look(ctx), err, errOvertaken) // That entry forgets its own verdict.
 	})
 }
 

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -45,7 +46,8 @@ func (c collector) horizon(s *wal.State) wal.Position {
 
 // expireAt condemns packs, and ends retention at a horizon. Events that a webhook has yet to deliver are kept for up to hookGrace longer.
 func (c collector) expireAt(ctx context.Context, snap *replica.Snapshot, packs []*wal.Pack, horizon wal.Position) error {
-	if err := c.trail().KeepExpiring(ctx, snap, horizon); err != nil {
+	look, err := c.trail().KeepExpiring(ctx, snap, horizon)
+	if err != nil {
 		return err
 	}
 	s := snap.State
@@ -55,7 +57,8 @@ func (c collector) expireAt(ctx context.Context, snap *replica.Snapshot, packs [
 			delivered = min(delivered, max(hook.Done(), c.olderThan(s, c.retain+hookGrace)))
 		}
 	}
-	return c.Propose(ctx, s, wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(packs), Expire: horizon, KeepForHooks: horizon - delivered}})
+	err = c.Propose(ctx, s, wal.Entry{Condemn: &wal.Condemn{Packs: wal.PackNames(packs), Expire: horizon, KeepForHooks: horizon - delivered}})
+	return cmp.Or(err, look(ctx))
 }
 
 // collectYoung closes the generation, and begins a collection if one is worthwhile.

@@ -35,10 +35,11 @@ func (c collector) forgetDeleted(ctx context.Context, snap *replica.Snapshot) er
 	if len(s.Log.Recoverable) == 0 || s.Log.Recoverable[0].Position > through {
 		return nil
 	}
-	if err := c.trail().KeepDeleted(ctx, snap, 0, through); err != nil {
+	look, err := c.trail().KeepDeleted(ctx, snap, 0, through)
+	if err != nil {
 		return err
 	}
-	return c.Propose(ctx, s, wal.Entry{Forget: &wal.Forget{Through: through}})
+	return cmp.Or(c.Propose(ctx, s, wal.Entry{Forget: &wal.Forget{Through: through}}), look(ctx))
 }
 
 // endPartingHooks gives up the hooks of deleted repositories once their last events have had their grace.

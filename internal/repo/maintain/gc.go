@@ -166,13 +166,14 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 		if purged || snap.Life == wal.Alive || snap.Changed > c.horizon(snap.State) || hasDeletionIn(snap.State, c.unreadDeletions(snap.State), snap.Position) {
 			return nil
 		}
-		if err := c.trail().KeepDeleted(ctx, snap, 0, snap.Position); err != nil {
+		look, err := c.trail().KeepDeleted(ctx, snap, 0, snap.Position)
+		if err != nil {
 			return err
 		}
 		proposedAt = snap.Position
 		purge := &wal.Purge{Deleted: snap.Changed, ExpiredKeys: c.olderThan(snap.State, wal.KeyLifetime)}
-		_, err := c.Submit(ctx, snap.State, wal.Entry{Purge: purge})
-		return cmp.Or(err, errOvertaken)
+		_, err = c.Submit(ctx, snap.State, wal.Entry{Purge: purge})
+		return cmp.Or(look(ctx), err, errOvertaken)
 	})
 	c.report.Purged = purged
 	return purged, err

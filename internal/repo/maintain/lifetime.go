@@ -79,7 +79,7 @@ func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written t
 	}
 	return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life == wal.Alive && snap.Descent.LifetimeSeconds > 0 {
-			if err := s.Forks.NoteExpiry(ctx, snap.State, s.untilNextLook(snap.State)); err != nil {
+			if _, err := s.Forks.NoteExpiry(ctx, snap.State, s.untilNextLook(snap.State)); err != nil {
 				return err
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
@@ -18,7 +17,6 @@ import (
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/jobs"
 )
 
 // pushWithLook makes a large push through a server that has a fence, and calls before as it looks for the pack.
@@ -214,24 +212,4 @@ func TestNoPushIsAcknowledgedBeforeItsLogHasASign(t *testing.T) {
 			w.Errorf("after the second push, the loss of the index gives %v", err)
 		}
 	})
-}
-
-func TestPinThatTheStoreDropsBeforeAForksSwapIsMissed(t *testing.T) {
-	var err, errVerify error
-	inWorld(t, func(w *world) {
-		s := w.startWith(func(_ *server, c *replica.Config) { c.Bucket = fence.New(fence.Config{Bucket: c.Bucket}) })
-		s.push("main", git.ID{}, adding(blob(1, 100)))
-		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-			if call.Op == buckettest.Swap && call.Key == child.IndexKey() {
-				for _, o := range must(w.bucket.List(w.Context(), wal.MemberPrefix, "", 100)) {
-					must(0, w.bucket.Delete(w.Context(), o.Key))
-				}
-			}
-			return apply()
-		})
-		err = s.tryFork(w.Context(), child, s.state().Born)
-		s.client.Intercept(nil)
-		_, errVerify = w.start().Verify(w.Context(), child, func(string) {})
-	})
-	knownbug.ShowsIf(t, "some-dropped-writes-get-no-look", err == nil && errors.Is(errVerify, jobs.ErrDamaged), "a fork is acknowledged without its pin")
 }

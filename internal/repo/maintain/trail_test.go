@@ -251,7 +251,7 @@ func TestFileThatIsLostBeforeItsEventsExpireIsWrittenAgain(t *testing.T) {
 		s.push("main", git.ID{}, adding(blob(1, 10)))
 		want := s.records()
 		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			must(0, s.trail().KeepExpiring(w.Context(), snap, snap.Position))
+			must(s.trail().KeepExpiring(w.Context(), snap, snap.Position))
 		})
 		must(0, w.bucket.Delete(w.Context(), w.trailFiles()[0].Key))
 		s.checkRecords(want)
@@ -270,7 +270,7 @@ func TestLogOfANewerFormatThanItsBucketKeepsItsTrail(t *testing.T) {
 		behind := propose.New(s.trail().Replicas.Set.Config(), propose.Config{Level: must(level.Open(w.Context(), w.bucket))})
 		defer behind.Close()
 		s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
-			must(0, trail.Keeper{Bucket: w.bucket, Replicas: behind}.KeepExpiring(w.Context(), snap, snap.Position))
+			must(trail.Keeper{Bucket: w.bucket, Replicas: behind}.KeepExpiring(w.Context(), snap, snap.Position))
 		})
 		if len(w.trailFiles()) != 1 {
 			t.Error("the events were not kept")
@@ -289,7 +289,7 @@ func TestHistoryOfANewerBuildIsNotCalledLost(t *testing.T) {
 			kept := snap.History
 			defer func() { snap.History = kept }()
 			snap.History = []wal.Segment{{Link: link, First: 1, Last: snap.Position}}
-			if err := s.trail().KeepExpiring(w.Context(), snap, snap.Position); !errors.Is(err, wal.ErrVersion) || len(w.trailFiles()) > 0 {
+			if _, err := s.trail().KeepExpiring(w.Context(), snap, snap.Position); !errors.Is(err, wal.ErrVersion) || len(w.trailFiles()) > 0 {
 				t.Errorf("it gives %v, and writes %v", err, w.trailFiles())
 			}
 		})

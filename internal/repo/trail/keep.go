@@ -23,33 +23,58 @@ type Keeper struct {
 	Replicas *propose.Set
 }
 
+// A Look follows the entry for which files were kept, whatever its outcome. It writes again those that a rollback of the store has taken meanwhile.
+type Look func(context.Context) error
+
+// A span is the positions after one, and through another.
+type span struct{ after, through wal.Position }
+
 // KeepExpiring must come before an entry that ends the retention of the positions up to one.
-func (k Keeper) KeepExpiring(ctx context.Context, snap *replica.Snapshot, through wal.Position) error {
+func (k Keeper) KeepExpiring(ctx context.Context, snap *replica.Snapshot, through wal.Position) (Look, error) {
 	if after := givenUp(snap.State); after < snap.Changed {
-		return k.keep(ctx, snap, after, through)
+		return k.keepAll(ctx, snap, span{after, through})
 	}
-	return nil
+	return k.keepAll(ctx, snap)
 }
 
 // KeepDeleted must come before an entry that gives up the repositories that were deleted from one position to another.
-func (k Keeper) KeepDeleted(ctx context.Context, snap *replica.Snapshot, from, through wal.Position) error {
+func (k Keeper) KeepDeleted(ctx context.Context, snap *replica.Snapshot, from, through wal.Position) (Look, error) {
+	var spans []span
 	for _, d := range snap.Log.Recoverable {
-		if d.FirstEvent == 0 || d.Position < from || d.Position > through {
-			continue
-		}
-		if err := k.keep(ctx, snap, d.FirstEvent-1, d.Position); err != nil {
-			return err
+		if d.FirstEvent != 0 && from <= d.Position && d.Position <= through {
+			spans = append(spans, span{d.FirstEvent - 1, d.Position})
 		}
 	}
-	return nil
+	return k.keepAll(ctx, snap, spans...)
+}
+
+func (k Keeper) keepAll(ctx context.Context, snap *replica.Snapshot, spans ...span) (Look, error) {
+	var all []string
+	for _, s := range spans {
+		keys, err := k.keep(ctx, snap, s.after, s.through)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, keys...)
+	}
+	return func(ctx context.Context) (err error) {
+		isMissed := false
+		for i := 0; i < len(all) && !isMissed && err == nil; i++ {
+			isMissed, err = k.Replicas.Misses(ctx, all[i])
+		}
+		if isMissed {
+			_, err = k.keepAll(ctx, snap, spans...)
+		}
+		return err
+	}, nil
 }
 
 // keep goes on from where an earlier attempt has ended. Below level 9 it does nothing, since older servers would leave holes.
 // A log's own format may be the newer: a server learns of a raise late, and an earlier release's copy can have missed one.
-func (k Keeper) keep(ctx context.Context, snap *replica.Snapshot, after, through wal.Position) error {
+func (k Keeper) keep(ctx context.Context, snap *replica.Snapshot, after, through wal.Position) (keys []string, _ error) {
 	format := max(k.Replicas.Format(), snap.Head.Index.Format)
 	if after >= through || snap.Repo.Reserved() || format < wal.Format9 {
-		return nil
+		return nil, nil
 	}
 	w := writer{Keeper: k, repo: snap.Repo, done: after, writesNotes: format >= wal.Format10}
 	err := w.passKept(ctx)
@@ -57,9 +82,9 @@ func (k Keeper) keep(ctx context.Context, snap *replica.Snapshot, after, through
 		err = w.copy(ctx, snap.State, snap.ReadFile, through)
 	}
 	if err != nil {
-		return fmt.Errorf("keep the audit trail: %w", err)
+		return nil, fmt.Errorf("keep the audit trail: %w", err)
 	}
-	return nil
+	return w.keys, nil
 }
 
 // A writer has written the files up to done, and holds the records since.
@@ -70,6 +95,8 @@ type writer struct {
 	done        wal.Position
 	records     []wal.Event
 	bytes       int64
+	// keys has those files, and their notes.
+	keys []string
 }
 
 // passKept moves to the end of the unbroken run of files that follows. An earlier attempt may have ended before a note.
@@ -86,9 +113,11 @@ func (w *writer) passKept(ctx context.Context) error {
 }
 
 func (w *writer) note(ctx context.Context, key string) error {
+	w.keys = append(w.keys, key)
 	if !w.writesNotes {
 		return nil
 	}
+	w.keys = append(w.keys, noteOf(key))
 	return writeNote(ctx, w.Bucket, key)
 }
 

@@ -140,7 +140,8 @@ func createAs(x *exchange, request NewRepo) (err error) {
 		if s.Life == wal.Alive {
 			return wal.Entry{}, refusal(wal.Verdict{Code: wal.Exists, Position: s.Position})
 		}
-		return wal.Entry{Create: &wal.Create{Settings: settings, Hash: hash}}, x.noteLifetime(s, settings)
+		stored, err := x.noteLifetime(s, settings)
+		return wal.Entry{Create: &wal.Create{Settings: settings, Hash: hash}, Stored: stored}, err
 	})
 	if err != nil {
 		return err

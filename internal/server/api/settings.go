@@ -84,12 +84,13 @@ func (m Mirror) Logged() wal.Mirror {
 	return wal.Mirror{Of: m.Of, State: m.State, Only: m.Only, Except: m.Except, Source: source}
 }
 
-// noteLifetime comes before the entry in which a mirror gives a lifetime, as it does before a fork's.
-func (x *exchange) noteLifetime(s *wal.State, next wal.Settings) error {
+// noteLifetime comes before the entry in which a mirror gives a lifetime, as it does before a fork's. It returns that [wal.Entry.Stored].
+func (x *exchange) noteLifetime(s *wal.State, next wal.Settings) ([]string, error) {
 	if next.Mirror == nil || next.Mirror.Source.LifetimeSeconds == 0 || (s.Life == wal.Alive && s.Descent.LifetimeSeconds > 0) {
-		return nil
+		return nil, nil
 	}
-	return x.Maintain.Forks.NoteExpiry(x.ctx, s, time.Duration(next.Mirror.Source.LifetimeSeconds)*time.Second)
+	key, err := x.Maintain.Forks.NoteExpiry(x.ctx, s, time.Duration(next.Mirror.Source.LifetimeSeconds)*time.Second)
+	return []string{key}, err
 }
 
 // Check returns the mirror as it is logged, with its patterns in their full form.
@@ -403,10 +404,11 @@ func changeSettings(x *exchange) error {
 		if err == nil && vouches {
 			err = checkNamesakes(x, settings, s.Refs)
 		}
+		e := wal.Entry{Configure: &wal.Configure{Settings: settings}}
 		if err == nil {
-			err = x.noteLifetime(s, settings)
+			e.Stored, err = x.noteLifetime(s, settings)
 		}
-		return wal.Entry{Configure: &wal.Configure{Settings: settings}}, err
+		return e, err
 	}))
 	if err != nil {
 		return err
