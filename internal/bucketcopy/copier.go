@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/trail"
 )
 
 const lead = wal.CopyLead
@@ -136,7 +138,11 @@ func (c *Copier) checkAccept(ctx context.Context) error {
 		if key == cluster.IDKey {
 			continue
 		}
-		if err := bucket.Look(ctx, c.To, key); errors.Is(err, bucket.ErrNotFound) || prefixAmong(neverDeleted, key) == "" {
+		sign, mayBeHeld := key, prefixAmong(neverDeleted, key) != ""
+		if strings.HasPrefix(key, trail.Prefix) {
+			sign, mayBeHeld = trail.NoteOf(key), true
+		}
+		if err := bucket.Look(ctx, c.To, sign); errors.Is(err, bucket.ErrNotFound) || !mayBeHeld {
 			return fmt.Errorf("cannot accept %q: the copy holds no such key; give it as a pass has named it, such as index/acme/web", key)
 		} else if err != nil {
 			return err

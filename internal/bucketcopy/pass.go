@@ -76,8 +76,8 @@ type pass struct {
 	lackingLFS []wal.Repo
 	// damaged has those, and all others of which the source has lost a file.
 	damaged []wal.Repo
-	// lostOfTrail has the files of the audit trail that only the copy has whole.
-	lostOfTrail []string
+	// lostOfTrail has the files of the audit trail that only the copy has whole, and uncopiedOfTrail those that neither bucket has.
+	lostOfTrail, uncopiedOfTrail []string
 	// purges has the notes of purges that the copy lacks.
 	purges map[wal.Repo][]pair
 }
@@ -400,7 +400,7 @@ func (c *Copier) copyPlain(ctx context.Context, k pair) error {
 	} else if err != nil {
 		return err
 	}
-	if k.to.Version != bucket.Absent && trail.IsDamaged(ctx, k.key, data) {
+	if trail.IsDamaged(ctx, k.key, data) {
 		return errTrailDamaged
 	}
 	mustRead := successors[k.key] != nil && k.to.Version != bucket.Absent

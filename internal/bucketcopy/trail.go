@@ -1,6 +1,7 @@
 package bucketcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/trail"
 )
 
@@ -19,8 +21,15 @@ import (
 // ofTrail is in the order of copying.
 var ofTrail = []string{trail.Prefix, trail.NotePrefix}
 
-// errTrailDamaged is about a file that the source has damaged, and of which the copy keeps its own.
-var errTrailDamaged = errors.New("a file of the audit trail is damaged")
+// givenUpPrefix has an empty key for each file that neither bucket has whole, and whose loss the operator has accepted.
+const givenUpPrefix = ownPrefix + "given-up/"
+
+var (
+	// errTrailDamaged is about a file that the source has damaged, and of which the copy keeps its own.
+	errTrailDamaged = errors.New("a file of the audit trail is damaged")
+	// errTrailUncopied is about one that the copy lacks, and that the source lacks too, or has damaged.
+	errTrailUncopied = errors.New("a file of the audit trail cannot be copied")
+)
 
 // copyTrail gives the copy all that a position has given up, which the source had in files before that was logged.
 func (r *repoCopy) copyTrail(ctx context.Context, n *needs) error {
@@ -46,43 +55,92 @@ func (c *Copier) copyMissingOfTrail(ctx context.Context, prefix string) error {
 		}
 		for _, k := range page {
 			if k.to.Key == "" {
-				group.Go(func() error { return c.copyOfTrail(ctx, k) })
+				group.Go(func() error {
+					if err := c.copyOfTrail(ctx, k); !errors.Is(err, errTrailUncopied) { // The pass reports that, and holds back no change for it.
+						return err
+					}
+					return nil
+				})
 			}
 		}
 	}
 	return group.Wait()
 }
 
-// copyOfTrail copies a file, or a note.
+// copyOfTrail copies a file, or a note. Of a file that it cannot give the copy it leaves a note, so that the gap shows there too.
+// It does not remember that one, so each pass meets it again.
 func (c *Copier) copyOfTrail(ctx context.Context, k pair) error {
-	if file, isNote := trail.FileOfNote(k.key); isNote { // Both may be later than the listing of the files.
-		err := bucket.Look(ctx, c.To, file)
+	file, isNote := trail.FileOfNote(k.key)
+	if !isNote {
+		err := c.copyPlain(ctx, k)
+		if errors.Is(err, errTrailDamaged) && k.to.Key == "" {
+			return cmp.Or(c.noteGap(ctx, trail.NoteOf(k.key)), errTrailUncopied)
+		}
+		return err
+	}
+	err := bucket.Look(ctx, c.To, file)
+	if errors.Is(err, bucket.ErrNotFound) { // Both may be later than the listing of the files.
+		if err = c.copyMissingOfTrail(ctx, file); err == nil {
+			err = bucket.Look(ctx, c.To, file)
+		}
 		if errors.Is(err, bucket.ErrNotFound) {
-			err = c.copyMissingOfTrail(ctx, file)
+			return cmp.Or(c.noteGap(ctx, k.key), errTrailUncopied)
 		}
-		if err != nil {
-			return err
-		}
+	}
+	if err != nil {
+		return err
 	}
 	return c.copyPlain(ctx, k)
 }
 
+func (c *Copier) noteGap(ctx context.Context, note string) error {
+	if err := bucket.Look(ctx, c.To, note); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	return put(ctx, c.To, note, nil)
+}
+
 // compareOfTrail is for a key of the trail that has changed, or that only the copy has. A loss holds back no change, so the copy's time goes on.
 func (p *pass) compareOfTrail(ctx context.Context, k pair) (err error) {
-	isLost := false
+	isLost, list, file := false, &p.lostOfTrail, k.key
+	if noted, isNote := trail.FileOfNote(k.key); isNote {
+		file = noted
+	}
 	if k.from.Key == "" {
 		isLost, err = p.isLostOfTrail(ctx, k.key)
 	} else if err = p.copyOfTrail(ctx, k); errors.Is(err, errTrailDamaged) {
 		isLost, err = true, nil
+	} else if errors.Is(err, errTrailUncopied) {
+		list = &p.uncopiedOfTrail
+		if isLost, err = p.isMissedOfTrail(ctx, file, k.key == file); err == nil && !isLost {
+			p.memo.add(k)
+		}
 	}
 	if isLost {
-		p.Log.Error("the source has lost or damaged a file of the audit trail", "key", k.key)
+		p.Log.Error("the source has lost or damaged a file of the audit trail", "key", file)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.lostOfTrail = append(p.lostOfTrail, k.key)
-		p.damaged = append(p.damaged, trailOwner(k.key))
+		*list = append(*list, file)
+		p.damaged = append(p.damaged, trailOwner(file))
 	}
 	return err
+}
+
+// isMissedOfTrail is for a file that the copy never got. It may have been swept, written again under another name, or given up.
+func (p *pass) isMissedOfTrail(ctx context.Context, file string, isDamaged bool) (isBad bool, err error) {
+	if p.accepts(file) {
+		return false, put(ctx, p.To, givenUpPrefix+file, nil)
+	}
+	if err := bucket.Look(ctx, p.To, givenUpPrefix+file); !errors.Is(err, bucket.ErrNotFound) {
+		return false, err
+	} else if isDamaged {
+		return true, nil
+	}
+	err = p.source.withSnapshot(ctx, trailOwner(file), func(snap *replica.Snapshot) (err error) {
+		isBad, err = trail.IsBad(ctx, p.From, snap.State, file)
+		return err
+	})
+	return isBad, err
 }
 
 func (p *pass) isLostOfTrail(ctx context.Context, key string) (bool, error) {
@@ -98,12 +156,18 @@ func (p *pass) isLostOfTrail(ctx context.Context, key string) (bool, error) {
 }
 
 func (p *pass) trailError() error {
-	if len(p.lostOfTrail) == 0 {
-		return nil
+	var kept, uncopied error
+	if len(p.lostOfTrail) > 0 {
+		first := slices.Min(p.lostOfTrail)
+		kept = fmt.Errorf("the source has lost or damaged files of the audit trail, and the copy keeps its own. The first of %d is %s; "+
+			"run: kedge repair %s --bucket SOURCE --from COPY", len(p.lostOfTrail), first, trailOwner(first))
 	}
-	first := slices.Min(p.lostOfTrail)
-	return fmt.Errorf("the source has lost or damaged files of the audit trail, and the copy keeps its own. The first of %d is %s; "+
-		"run: kedge repair %s --bucket SOURCE --from COPY", len(p.lostOfTrail), first, trailOwner(first))
+	if files := slices.Compact(slices.Sorted(slices.Values(p.uncopiedOfTrail))); len(files) > 0 {
+		uncopied = fmt.Errorf("the source has lost or damaged files of the audit trail before they were copied. The first of %d is %[2]s. "+
+			"If another copy has it, run: kedge repair %[3]s --bucket SOURCE --from OTHER. To give it up, copy once with --accept %[2]s",
+			len(files), files[0], trailOwner(files[0]))
+	}
+	return errors.Join(kept, uncopied)
 }
 
 func trailOwner(key string) wal.Repo { return wal.OwnerOf(wal.DataPrefix + key[len(trail.Prefix):]) }

@@ -117,7 +117,7 @@ func (w *writer) note(ctx context.Context, key string) error {
 	if !w.writesNotes {
 		return nil
 	}
-	w.keys = append(w.keys, noteOf(key))
+	w.keys = append(w.keys, NoteOf(key))
 	return writeNote(ctx, w.Bucket, key)
 }
 

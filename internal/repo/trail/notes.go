@@ -21,7 +21,8 @@ const NotePrefix = "trail/"
 
 const notesAtOnce = 64
 
-func noteOf(key string) string { return NotePrefix + strings.TrimPrefix(key, Prefix) }
+// NoteOf returns the key of a file's note.
+func NoteOf(key string) string { return NotePrefix + strings.TrimPrefix(key, Prefix) }
 
 // FileOfNote returns the key that a note stands for.
 func FileOfNote(note string) (key string, isNote bool) {
@@ -30,7 +31,7 @@ func FileOfNote(note string) (key string, isNote bool) {
 }
 
 func writeNote(ctx context.Context, b bucket.Bucket, key string) error {
-	return b.Put(ctx, noteOf(key), bytes.NewReader(nil), 0)
+	return b.Put(ctx, NoteOf(key), bytes.NewReader(nil), 0)
 }
 
 // An entry is a file that the bucket has, or has a note of.
@@ -47,7 +48,7 @@ func entries(ctx context.Context, b bucket.Bucket, prefix, after string) iter.Se
 	return func(yield func(entry, error) bool) {
 		nextFile, stopFiles := iter.Pull2(bucket.Objects(ctx, b, prefix, after))
 		defer stopFiles()
-		nextNote, stopNotes := iter.Pull2(bucket.Objects(ctx, b, noteOf(prefix), noteOf(after)))
+		nextNote, stopNotes := iter.Pull2(bucket.Objects(ctx, b, NoteOf(prefix), NoteOf(after)))
 		defer stopNotes()
 		note, errNotes, hasNote := nextNote()
 		o, errFiles, hasFile := nextFile()
@@ -93,6 +94,16 @@ func NoteAll(ctx context.Context, b bucket.Bucket) error {
 	return group.Wait()
 }
 
+// IsBad reports whether a bucket has lost or damaged a file of a log's name, as [Check] would.
+func IsBad(ctx context.Context, b bucket.Bucket, s *wal.State, key string) (bool, error) {
+	f, isOurs := fileOf(key)
+	if !isOurs {
+		return false, nil
+	}
+	_, isBad, err := load(ctx, b, s, entry{file: f, key: key})
+	return isBad, err
+}
+
 // isLost reports whether a file that could not be found is missed: it has not been swept, and its events are nowhere else.
 func isLost(ctx context.Context, b bucket.Bucket, s *wal.State, e entry) (bool, error) {
 	if e.first > givenUp(s) {
@@ -103,7 +114,7 @@ func isLost(ctx context.Context, b bucket.Bucket, s *wal.State, e entry) (bool, 
 			return false, err
 		}
 	}
-	if err := bucket.Look(ctx, b, noteOf(e.key)); errors.Is(err, bucket.ErrNotFound) {
+	if err := bucket.Look(ctx, b, NoteOf(e.key)); errors.Is(err, bucket.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -121,7 +121,7 @@ func (k Keeper) sweep(ctx context.Context, prefix string, storeTime time.Time) (
 		}
 		var keys, notes []string
 		for _, o := range due {
-			keys, notes, deletedBytes = append(keys, o.Key), append(notes, noteOf(o.Key)), deletedBytes+o.Size
+			keys, notes, deletedBytes = append(keys, o.Key), append(notes, NoteOf(o.Key)), deletedBytes+o.Size
 		}
 		if len(keys) > 0 && k.Replicas.Format() >= wal.Format10 {
 			err = noteSwept(ctx, k.Bucket, keys)
