@@ -75,6 +75,12 @@ groups:
         annotations:
           summary: "The bucket has lost or damaged a file, and its repository may take no pushes. The servers' logs, or kedge verify, name it."
 
+      - alert: KedgeUnsafeLifecycleRule
+        expr: max(kedge_unsafe_lifecycle) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A lifecycle rule of the bucket would lose data, so changes are refused. Remove it at once: the servers' logs name it."
+
       - alert: KedgeRepositoryHeld
         expr: max(kedge_held_repositories) > 0
         labels: {severity: page}

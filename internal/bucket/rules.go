@@ -17,6 +17,9 @@ const (
 	minAbortDays  = 7
 )
 
+// ErrUnsafeRule refuses a change, since [Rules.Check] has failed while a server runs.
+var ErrUnsafeRule = fmt.Errorf("%w for writes, since a lifecycle rule would lose them", ErrUnavailable)
+
 // Rules is what a store does to a bucket's objects by itself.
 type Rules struct {
 	// Versioning is "Enabled", "Suspended" or empty.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +24,7 @@ const (
 )
 
 // An audit looks for what the source has lost or damaged since the copy took it. It lists the files of both buckets, and
-// compares those whose versions differ, once. Of one that is gone or unlike the copy's, it asks the source's logs (needed.go).
+// compares those whose versions differ, once, and the others monthly (reread.go). Of one that is gone or unlike the copy's, it asks the source's logs (needed.go).
 // Of one that only the source has, it asks the copy's (uncopied.go).
 type audit struct {
 	*Copier
@@ -77,6 +78,7 @@ func (c *Copier) awaitAudit(ctx, patience context.Context) *audit {
 
 func (a *audit) run(ctx context.Context) error {
 	a.served = &Served{Bucket: a.From}
+	a.audited.beginPass(time.Now())
 	err := cmp.Or(a.served.Open(ctx), a.list(ctx, a.noteIndexes, wal.IndexPrefix))
 	if err == nil {
 		err = cmp.Or(a.list(ctx, a.findLostIndexes, wal.NamePrefix), a.list(ctx, a.comparePage, wal.DataPrefix, wal.MemberPrefix))
@@ -138,6 +140,7 @@ func (a *audit) comparePage(ctx context.Context, page []pair) error {
 			group.Go(func() error { return a.compareSet(ctx, set) })
 		}
 	}
+	a.reread(ctx, &group, page)
 	group.Go(func() error { return a.late.inPage(ctx, a.To, page) })
 	for owner, set := range uncopiedSets(page) {
 		group.Go(func() error { return a.checkUncopied(ctx, owner, set) })
@@ -193,13 +196,17 @@ func (a *audit) compareSet(ctx context.Context, set []pair) error {
 	}
 	if len(doubts) == 0 {
 		a.audited.add(asOne(set))
-		return nil
 	}
+	a.doubt(doubts...)
+	return nil
+}
+
+func (a *audit) doubt(files ...pair) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	owner := ownerOf(set[0].key)
-	a.doubts[owner] = append(a.doubts[owner], doubts...)
-	return nil
+	for _, k := range files {
+		a.doubts[ownerOf(k.key)] = append(a.doubts[ownerOf(k.key)], k)
+	}
 }
 
 func (a *audit) hasSameBytes(ctx context.Context, k pair) (bool, error) {

@@ -28,6 +28,7 @@ type memo struct {
 	pairs map[uint64]bool
 	// cuts are keys at which the listing can be divided, from the last pass.
 	cuts    []string
+	rota    rota
 	changed bool
 	savedAt time.Time
 }
@@ -35,6 +36,8 @@ type memo struct {
 type storedMemo struct {
 	Pairs []uint64 `cbor:"1,keyasint"`
 	Cuts  []string `cbor:"2,keyasint"`
+	// Reread is the rota's time.
+	Reread int64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (p pair) hash() uint64 {
@@ -43,7 +46,7 @@ func (p pair) hash() uint64 {
 
 func loadMemo(ctx context.Context, b bucket.Bucket, key string) (*memo, error) {
 	stored, err := load[storedMemo](ctx, b, key)
-	m := &memo{key: key, pairs: make(map[uint64]bool, len(stored.Pairs)), cuts: stored.Cuts, savedAt: time.Now()}
+	m := &memo{key: key, pairs: make(map[uint64]bool, len(stored.Pairs)), cuts: stored.Cuts, rota: rota{done: stored.Reread}, savedAt: time.Now()}
 	for _, hash := range stored.Pairs {
 		m.pairs[hash] = false
 	}
@@ -73,8 +76,8 @@ func (m *memo) add(p pair) {
 func (m *memo) endPass(cuts []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.changed = m.changed || !slices.Equal(m.cuts, cuts)
-	m.cuts = cuts
+	m.changed = m.changed || !slices.Equal(m.cuts, cuts) || m.rota.due > 0
+	m.cuts, m.rota = cuts, rota{done: m.rota.done + m.rota.due*hourSeconds}
 	for hash, met := range m.pairs {
 		m.pairs[hash] = false
 		if !met {
@@ -90,7 +93,7 @@ func (m *memo) save(ctx context.Context, b bucket.Bucket, gap time.Duration) err
 		m.mu.Unlock()
 		return nil
 	}
-	stored := storedMemo{Pairs: slices.Collect(maps.Keys(m.pairs)), Cuts: m.cuts}
+	stored := storedMemo{Pairs: slices.Collect(maps.Keys(m.pairs)), Cuts: m.cuts, Reread: m.rota.done}
 	m.changed = false
 	m.savedAt = time.Now()
 	m.mu.Unlock()

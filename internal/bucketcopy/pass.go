@@ -109,6 +109,7 @@ func (p *pass) copyAll(ctx context.Context, asOf time.Time) error {
 	p.borrowed.Clear()
 	p.pins.Clear()
 	p.checked.beginPass()
+	p.memo.beginPass(time.Now())
 	err = p.mark(ctx, func(m *marker) error {
 		m.Whole = false
 		m.Rehearsal = source.makesRehearsals()
@@ -260,6 +261,9 @@ func (p *pass) findChanged(ctx context.Context, s span, found func(pair)) error 
 				add.Repos++
 			}
 			isLost := !inSource && (prefixAmong(neverDeleted, k.key) != "" || strings.HasPrefix(k.key, trail.Prefix))
+			if k.from.Size > 0 && p.memo.rota.isDue(k.key) {
+				p.memo.forget(k)
+			}
 			if known := p.memo.meet(k); isLost || (inSource && !known) {
 				found(k)
 			}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucketcopy"
@@ -78,17 +77,6 @@ func TestLargeFileIsNotReadAgainForItsUnequalVersion(t *testing.T) {
 	if _, err := open(t, from, to).Pass(t.Context()); err == nil {
 		t.Error("a pass misses damage to the source's")
 	}
-}
-
-func TestPassFindsBytesThatChangedUnderTheirVersion(t *testing.T) {
-	t.Parallel()
-	b, large := withLargeFiles(t)
-	versions := keysOf(b, wal.DataPrefix)
-	c := open(t, relisted{b, func(o bucket.Info) bucket.Version { return versions[o.Key] }}, buckettest.NewMemory())
-	pass(t, c)
-	flip(b, large[0], 100)
-	_, err := c.Pass(t.Context())
-	knownbug.ShowsIf(t, "pass-trusts-an-etag", err == nil, "the pass succeeds")
 }
 
 func TestFollowEndsOnceItsSourceHasBeenResumed(t *testing.T) {

@@ -50,6 +50,7 @@ type Set struct {
 	peers    replica.Peers
 	storage  *bucket.Monitor
 	writable bucket.Writable
+	isUnsafe atomic.Bool
 	commits  *commit.Service
 	seconds  prometheus.Observer
 	tasks    *tasks.Group

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kedge.dev/kedge/internal/base/phase"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -106,6 +107,9 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 
 // check gives an entry its format, and refuses one that could only time out.
 func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry, expected *Beginning) error {
+	if p.set.isUnsafe.Load() && !p.Repo().Reserved() { // A token can still be revoked.
+		return bucket.ErrUnsafeRule
+	}
 	if err := p.set.CheckWritable(ctx); err != nil {
 		return err
 	}
@@ -172,6 +176,9 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 
 // CheckWritable refuses a change while the store takes no writes. It costs nothing until [Set.DoubtWritable] is called.
 func (s *Set) CheckWritable(ctx context.Context) error { return s.writable.Check(ctx, s.storage) }
+
+// SetUnsafe says whether changes to repositories fail with [bucket.ErrUnsafeRule].
+func (s *Set) SetUnsafe(isUnsafe bool) { s.isUnsafe.Store(isUnsafe) }
 
 // DoubtWritable notes that a change got no verdict in time.
 func (s *Set) DoubtWritable() { s.writable.Doubt() }

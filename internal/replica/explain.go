@@ -47,6 +47,8 @@ func Explain(err error) string {
 		return "this server's cache has no room for what the request needs; try again later or on another server, or have its operator raise --cache-limit"
 	case errors.Is(err, ErrOvertaken):
 		return ErrOvertaken.Error()
+	case errors.Is(err, bucket.ErrUnsafeRule):
+		return "the bucket has a lifecycle rule that would lose data, so nothing is changed until it is removed; tell the server's operator"
 	case errors.Is(err, bucket.ErrNoWrites):
 		return "storage is unreachable for writes, and may be full; tell the server's operator if this lasts"
 	case errors.Is(err, ErrUnconfirmed):

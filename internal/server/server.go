@@ -196,6 +196,7 @@ func Run(ctx context.Context, config Config) error {
 	defer s.cluster.CutCalls()
 	defer web.Close()
 	s.watchLevel(ctx)
+	go s.watchRules(ctx)
 	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	s.startup.finish(s.routes())

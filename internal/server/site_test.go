@@ -119,6 +119,9 @@ func (s *site) startServing(others peers, serve func(*server, *node) *http.Serve
 	})
 	inner.assemble(others)
 	inner.replicas.KeepTime()
+	if s.rules != nil {
+		go inner.watchRules(s.Context())
+	}
 	web := serve(inner, n)
 	n.stop = sync.OnceFunc(func() { _ = (&Local{server: inner, web: web}).Close() })
 	s.Cleanup(func() {
