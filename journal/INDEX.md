@@ -193,11 +193,6 @@
 
 ### Open
 
-#### Lost data
-
-1. [A lifecycle rule that is added while servers run goes unseen](bugs/open/completed-upload-is-not-looked-for.md) (partly fixed)
-1. [Some writes that a rollback removes in mid-change get no look](bugs/open/some-dropped-writes-get-no-look.md) (partly fixed)
-
 #### Wrong answer
 
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
@@ -218,7 +213,6 @@
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
-1. [A pass of the backup succeeds though an audit file was harmed before it was copied](bugs/open/backup-passes-a-damaged-audit-file.md)
 1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
@@ -254,7 +248,6 @@
 1. [An overload cuts off pushes that are already logged](bugs/open/overload-cuts-off-logged-pushes.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [When part of the store is full, no push is refused](bugs/open/part-of-the-store-is-full.md)
-1. [A pass of the copy misses bytes that changed under the same ETag](bugs/open/pass-trusts-an-etag.md)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
@@ -289,6 +282,7 @@
 1. [The loop for upgrades lost a fork's default branch that is not UTF-8](bugs/fixed/carried-default-branch-not-utf8.md)
 1. [A client's retry passed for a new request](bugs/fixed/client-retry-takes-new-position.md)
 1. [A lifecycle rule that moves objects to a cloud tier was accepted](bugs/fixed/cloud-tier-rule-passes.md)
+1. [A lifecycle rule that was added while servers ran went unseen](bugs/fixed/completed-upload-is-not-looked-for.md)
 1. [Eight connections that ended together let a write go unchecked](bugs/fixed/connections-closed-together-end-the-check.md)
 1. [A server on a copy of the bucket joined the live cluster](bugs/fixed/copied-bucket-joins.md)
 1. [The copy deleted a file of the audit trail that its source had lost](bugs/fixed/copy-deletes-a-lost-audit-file.md)
@@ -405,6 +399,7 @@
 1. [Three rollbacks during one commit can leave a log that names a missing file](bugs/fixed/rollbacks-to-and-fro.md) (outside the model)
 1. [A second `--finish` succeeded without the LFS objects that the first had named](bugs/fixed/second-finish-hides-missing-lfs.md)
 1. [One server with a shorter `--retain` shortened everyone's window](bugs/fixed/shorter-retain-destroys-history.md)
+1. [Some writes that a rollback removed in mid-change got no look](bugs/fixed/some-dropped-writes-get-no-look.md)
 1. [A sparse clone committed the other folders as deleted](bugs/fixed/sparse-clone-commits-deletions.md)
 1. [A squash dropped messages in silence](bugs/fixed/squash-drops-messages.md)
 1. [What a collection staged followed a pack that a seal had moved, and the repository was left damaged](bugs/fixed/stage-follows-a-moved-pack.md)
@@ -836,6 +831,7 @@
 
 1. [One amended commit could triple a repository](bugs/fixed/amend-multiplies-a-large-file.md)
 1. [A link with a NUL in it kept a commit from being archived](bugs/fixed/archive-of-a-link-with-nul.md)
+1. [A pass of the backup succeeded though an audit file was harmed before it was copied](bugs/fixed/backup-passes-a-damaged-audit-file.md)
 1. [Many refused refs kept a mirror from copying others](bugs/fixed/bad-refs-starve-good-ones.md)
 1. [One large damaged LFS object kept the sound ones of its batch from being fetched](bugs/fixed/batch-waits-for-damaged.md)
 1. [Blame refused 15 MB of history](bugs/fixed/blame-refuses-small-history.md)
@@ -994,6 +990,7 @@
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [A pass did not report the source's loss of an empty key](bugs/fixed/pass-misses-a-lost-marker.md)
+1. [Passes of the copy never found bytes that changed under the same ETag](bugs/fixed/pass-trusts-an-etag.md)
 1. [A restore's pause could fail a landing](bugs/fixed/pause-fails-landings.md)
 1. [A server took its own pause for an outage of storage](bugs/fixed/pause-taken-for-outage.md)
 1. [On a folder store, a paused server can stop the other servers' pushes](bugs/fixed/paused-writer-holds-folder-lock.md)

@@ -46,7 +46,7 @@ func (*bucketCopyCommand) Help() string {
 
 While a pass fails for such a key, the copy's time stands still and nothing in it expires. --accept takes no damaged key or lower format level, and deletes neither keys/data nor format/level. Before you accept an index, resume its repository if that is held, or begin it again if the index is lost. A new copier ends a running --follow, so add the flag to that one.
 
-A pass also fails if either bucket has lost or damaged a file: run kedge repair on it, from the other. Only kedge verify finds bytes that changed under the same ETag. It fails too if the source's format level is newer than this build, so upgrade the copier, or if the last pass was over 30 million records ago, since a rollback could not be ruled out.
+A pass also fails if either bucket has lost or damaged a file: run kedge repair on it, from the other. Bytes that changed under the same ETag are found within 30 days. It fails too if the source's format level is newer than this build, so upgrade the copier, or if the last pass was over 30 million records ago, since a rollback could not be ruled out.
 
 Until the copy is promoted, only kedge verify, export and repair work on it.`
 }

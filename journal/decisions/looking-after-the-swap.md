@@ -58,7 +58,7 @@ A record is read whole, which is how damage shows. So its writer downloads as ma
 | The rollback takes the swap too. | The bucket is then one in which the change never happened. [The fence](fence.md) notices that, if a server remembers. |
 
 `restore-at-every-write.py` with `STRICT=1` kills the server with its swap on the way, which is the second case. So it still shows.
-[A few kinds of file](../bugs/open/some-dropped-writes-get-no-look.md) could have a look, and have none yet.
+[The other writes that an entry rests on](../bugs/fixed/some-dropped-writes-get-no-look.md) got their looks later.
 
 ## The checks
 
