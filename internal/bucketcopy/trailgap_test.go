@@ -43,7 +43,8 @@ func TestPassFailsForAFileOfTheTrailThatWasHarmedBeforeIt(t *testing.T) {
 			pass(t, open(t, from, givenUp))
 
 			write(from, key, sound)
-			if pass(t, c); read(to, key) != sound {
+			pass(t, c)
+			if read(to, key) != sound {
 				t.Error("the file is back, and is not copied")
 			}
 		})
