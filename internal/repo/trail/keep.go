@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/history"
@@ -57,12 +60,18 @@ func (k Keeper) keepAll(ctx context.Context, snap *replica.Snapshot, spans ...sp
 		}
 		all = append(all, keys...)
 	}
-	return func(ctx context.Context) (err error) {
-		isMissed := false
-		for i := 0; i < len(all) && !isMissed && err == nil; i++ {
-			isMissed, err = k.Replicas.Misses(ctx, all[i])
+	return func(ctx context.Context) error {
+		var looks errgroup.Group
+		looks.SetLimit(notesAtOnce)
+		isMissed := make([]bool, len(all))
+		for i, key := range all {
+			looks.Go(func() (err error) {
+				isMissed[i], err = k.Replicas.Misses(ctx, key)
+				return err
+			})
 		}
-		if isMissed {
+		err := looks.Wait()
+		if slices.Contains(isMissed, true) {
 			_, err = k.keepAll(ctx, snap, spans...)
 		}
 		return err
