@@ -18,8 +18,8 @@ const (
 	// spend what it has saved of its share in savedSeconds, up to maxSavedReads. See journal/decisions/bursts-read-directly.md.
 	savedSeconds  = 2
 	maxSavedReads = 2 * loopReads
-	// A push and its fetch take six reads. So a log that takes over racingEntries a second shows that there are none to spare.
-	racingEntries = 1000
+	// A push makes pushReads that a share pays for, and its fetch two more. A log is racing if its pushes alone would use up all shares.
+	pushReads = 3
 	// That is judged over the last two spans of racingTime, so that one late swap does not decide it.
 	racingTime = 150 * time.Millisecond
 	// A server of a large fleet leaves its share alone for yieldTime after the store has throttled it.
@@ -95,7 +95,7 @@ func (r *router) withinShare() bool {
 // cannot tell a flood of fetches from a clump of its own. One that wants more than the part covers gets none: all may want as much.
 func (r *router) hasSavings(share int) bool {
 	saved := min(trial.Int("direct-saved", savedSeconds)*share, maxSavedReads)
-	most := float64(share) + float64(saved)*max(r.logPace.perSecond, r.logPace.before)/racingEntries
+	most := float64(share) + float64(saved)*max(r.logPace.perSecond, r.logPace.before)/r.racingPace()
 	return r.logPace.perSecond >= steadyReads && !r.isRacing() && float64(r.all.count()) < most && r.spentNow(share) < most
 }
 
@@ -113,7 +113,9 @@ func (r *router) spend() bool {
 	return true
 }
 
-func (r *router) isRacing() bool { return r.logPace.perSecond+r.logPace.before > 2*racingEntries }
+func (r *router) racingPace() float64 { return float64(r.config.DirectReads) / pushReads }
+
+func (r *router) isRacing() bool { return r.logPace.perSecond+r.logPace.before > 2*r.racingPace() }
 
 // NotePosition is told of each head that this server hears of. Its own reads may be too few to show how fast the log grows.
 func (r *Reader) NotePosition(position wal.Position) {

@@ -45,13 +45,13 @@ func (w *world) totals() (reads, calls int64) {
 }
 
 func TestServerSpendsItsSavingsOnlyWhileTheLogIsBusyAndNotRacing(t *testing.T) {
-	const servers, share = 40, 7
+	const servers, share = 400, 7
 	for _, c := range []struct {
 		name                     string
 		entries, wanted, seconds int
 		least, most              int64
 	}{
-		{"a burst", 750, 18, 1, 18, 18},
+		{"a burst", 750, 16, 1, 16, 16},
 		{"a long load", 750, 12, 20, 20 * share, 20*share + 3*share},
 		{"a flood", 750, 200, 5, 1, loopReads + 2},
 		{"a quiet log", 0, 18, 1, share, share},
@@ -164,20 +164,26 @@ func TestThrottledServerOfALargeFleetTurnsToAPeerAtOnce(t *testing.T) {
 }
 
 func TestNoRootServesMoreThanItsPartOfALargeFleet(t *testing.T) {
-	inWorld(t, 400, func(w *world) {
-		var reads []int64
-		for _, s := range w.servers {
-			s.sees(0)
-		}
-		for _, s := range w.servers {
-			if n := s.reads.Load(); n > 0 {
-				reads = append(reads, n)
+	for directReads, want := range map[int][]int64{DefaultDirectReads: {132, 132, 133}, 1: {399}} {
+		inWorld(t, 400, func(w *world) {
+			w.giveShares(directReads)
+			for _, s := range w.servers {
+				for range s.router.share() {
+					s.sees(0)
+				}
+				s.sees(0)
 			}
-		}
-		if !slices.Equal(reads, []int64{133, 133, 134}) {
-			t.Errorf("the servers that have read did so %v times, want three equal parts", reads)
-		}
-	})
+			var served []int64
+			for _, s := range w.servers {
+				if s.calls.Load() > 2*groupSize {
+					served = append(served, s.calls.Load())
+				}
+			}
+			if !slices.Equal(served, want) {
+				t.Errorf("with %d direct reads the roots were called %v times, want %v", directReads, served, want)
+			}
+		})
+	}
 }
 
 func TestRefreshesOfALargeFleetShareReadsAndDelayNoRequest(t *testing.T) {
