@@ -47,6 +47,7 @@ type Files struct {
 	restoring    restoreClaim
 	// previews has each localPack that may soon be listed, by its packID.
 	previews sync.Map
+	keepers  keeperTurns
 
 	mu sync.Mutex
 	// parent feeds the replica, and committer last committed for it. Either may be zero.

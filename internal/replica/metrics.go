@@ -11,7 +11,15 @@ type metrics struct {
 	restores, outlasted prometheus.Counter
 	derivedUses         *prometheus.CounterVec
 	confirmSeconds      prometheus.Observer
+
+	loans                               *prometheus.CounterVec
+	loanHedges, badLoans, borrowedBytes prometheus.Counter
+	servedLoans, refusedLoans           prometheus.Counter
+	kept                                prometheus.Gauge
 }
+
+// The outcomes of a call to the keepers.
+const loanMade, loanMissed, loanFailed = "lent", "missed", "failed"
 
 func newMetrics(s *Set) metrics {
 	with := promauto.With(s.config.Metrics)
@@ -49,7 +57,21 @@ func newMetrics(s *Set) metrics {
 	for _, kind := range []wal.Kind{wal.KindSnapshot, wal.KindPaths} {
 		uses.WithLabelValues(string(kind))
 	}
+	loans := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "kedge_keeper_calls_total", Help: "Times that a request asked the keepers, by outcome.",
+	}, []string{"outcome"})
+	for _, outcome := range []string{loanMade, loanMissed, loanFailed} {
+		loans.WithLabelValues(outcome)
+	}
+	gauge("kedge_keeper_held_bytes", "Blocks that this server holds as a keeper.", s.keptBytes.Load)
 	return metrics{
+		loans:          loans,
+		loanHedges:     counter("kedge_keeper_hedges_total", "Overdue calls to a keeper that were sent to a second one."),
+		badLoans:       counter("kedge_keeper_bad_answers_total", "Answers of keepers that failed a check."),
+		borrowedBytes:  counter("kedge_keeper_borrowed_bytes_total", "Bytes of keepers' answers to this server."),
+		servedLoans:    counter("kedge_keeper_served_total", "Calls that this server answered as a keeper."),
+		refusedLoans:   counter("kedge_keeper_refused_total", "Calls that this server was too busy to answer as a keeper."),
+		kept:           with.NewGauge(prometheus.GaugeOpts{Name: "kedge_keeper_repos", Help: "Repositories of which this server is a keeper."}),
 		derivedUses:    uses,
 		restores:       counter("kedge_replica_restores_total", "Replicas built from a checkpoint, or from the start of their log."),
 		outlasted:      counter("kedge_replica_outlasted_sweeps_total", "Times that a request found a pack swept, and went on in the packs that replaced it."),

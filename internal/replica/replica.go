@@ -19,13 +19,14 @@ type Replica struct {
 	served  upload.Cache
 	answers *answers
 	warmer  *warmer
+	keeper  *keeper
 }
 
 func newReplica(s *Set, repo wal.Repo) *Replica {
 	files := &Files{set: s, repo: repo, tasks: tasks.New(s.ctx, &s.work)}
 	log := newFollower(files)
 	w := &warmer{Files: files, log: log}
-	return &Replica{Files: files, log: log, answers: &answers{repo: repo, marks: s.marks}, warmer: w}
+	return &Replica{Files: files, log: log, answers: &answers{repo: repo, marks: s.marks}, warmer: w, keeper: &keeper{Files: files, log: log}}
 }
 
 // Context ends when the replica is dropped.
@@ -96,6 +97,7 @@ func (r *Replica) tick() (more bool) {
 	r.answers.markIfDue()
 	r.log.tick()
 	r.warmer.warmIfDue()
+	r.keeper.startIfDue()
 	r.reportNeeds()
 	return r.log.hasPeriodicWork() || r.answers.longest() > 0 || r.warmer.isWarming()
 }

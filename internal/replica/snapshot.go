@@ -34,6 +34,8 @@ type Snapshot struct {
 	later *Snapshot
 	// withheld is nil until [Snapshot.WithheldFile] has been asked.
 	withheld *localPack
+	// loans is nil until [Snapshot.WithShortcut] has had a use for it.
+	loans *pack.Borrower
 }
 
 // snapshotOf takes over a read state that has been retained.

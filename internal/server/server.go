@@ -347,6 +347,9 @@ func (s *server) assemble(others peers) {
 		Now: s.Now, Log: s.Log, Metrics: s.metrics,
 		// Nothing is committed or read before the routes are served.
 		OnUnprepared: func(repo wal.Repo) { s.maintenance.OnUnprepared(repo) },
+		Account: func(ctx context.Context, owner string) (context.Context, func()) {
+			return s.flow.Stacking(ctx, owner, "loans")
+		},
 	}, propose.Config{
 		Level:     s.level,
 		Tracer:    s.Traces.Tracer(),

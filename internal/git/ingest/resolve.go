@@ -56,6 +56,7 @@ func (r *resolver) resolveAll() error {
 	for n := range bases {
 		bases[n] = r.refBases.At(n)
 	}
+	r.expectParents()
 	if err := r.Live.Gather(bases); err != nil {
 		return err
 	}
@@ -83,6 +84,21 @@ func (r *resolver) resolveAll() error {
 		r.spools = append(r.spools, w.spool)
 	}
 	return nil
+}
+
+// expectParents is for the checks that follow a small push's, which read its commits' parents.
+func (r *resolver) expectParents() {
+	if !r.isSmall() || !r.Live.Borrows() {
+		return
+	}
+	var parents []git.ID
+	for i := range r.entries {
+		if h, _ := r.parse(&r.entries[i]); h.Kind == pack.Kind(git.TypeCommit) && r.inflated[i] != nil {
+			commit, _ := git.ParseCommit(r.inflated[i]) // Examine will report any fault.
+			parents = append(parents, commit.Parents[:min(len(commit.Parents), 2)]...)
+		}
+	}
+	r.Live.Expect(func() []git.ID { return parents }, nil)
 }
 
 // each shares the numbers below count among the workers.

@@ -22,6 +22,7 @@ func (s *Set) Read(id git.ID) (git.Type, []byte, error) {
 
 // Body is Read for an object that was found in s.
 func (s *Set) Body(o Object) (body []byte, err error) {
+	s.noteBody(o)
 	if body, ok := s.cache.get(o.ID); ok {
 		return s.tally(body), nil
 	}
@@ -81,10 +82,14 @@ type place struct {
 
 // read rebuilds an object from the form o, or failing that from another.
 func (r *reader) read(o Object) (body []byte, ok bool, err error) {
-	if body, ok := r.cache.get(o.ID); ok {
+	if body, ok := r.known(o); ok {
 		return body, true, nil
 	}
-	if r.prefersShortcut(o) {
+	if r.borrowBody(o.ID) {
+		if body, ok := r.known(o); ok {
+			return body, true, nil
+		}
+	} else if r.prefersShortcut(o) {
 		if body, ok, err := r.cutShort(o.ID); ok || err != nil {
 			return body, ok, err
 		}
@@ -139,7 +144,7 @@ func (r *reader) rebuild(o Object) (body []byte, ok bool, err error) {
 
 // baseBody returns the body on which e, the entry of o, rests.
 func (r *reader) baseBody(o Object, e Entry) ([]byte, bool, error) {
-	if e.Kind == KindRefDelta { // Even to look it up can take two blocks.
+	if e.Kind == KindRefDelta && !r.borrowBody(e.BaseID) { // Even to look it up can take two blocks.
 		if body, ok, err := r.cutShort(e.BaseID); ok || err != nil {
 			return body, ok, err
 		}
@@ -204,6 +209,7 @@ func (s *Set) Entry(o Object) (Entry, error) {
 	if o.IsEmptyDelta() {
 		return wholeEntry(o.Type, nil)
 	}
+	s.note(o.ID, PartEntry, min(o.Length, maxLentEntryBytes))
 	e, err := o.entry(s.context())
 	if !s.movesOn(err) {
 		return e, err

@@ -27,6 +27,7 @@ type Set struct {
 	meter    cost.Meter // may be nil
 	counted  *int64     // may be nil
 	shortcut *shortcut  // may be nil
+	noted    *Loan      // may be nil
 }
 
 // A fileList runs backwards, so that Sets share what they have in common.
@@ -47,6 +48,7 @@ func (s *Set) With(files ...*File) *Set {
 	next.last = &fileList{files: slices.Clone(files), prev: s.last}
 	next.finder.add(files)
 	next.shortcut = nil // The new files may lack their bases, which it would hide.
+	next.ctx = withoutBorrower(s.ctx)
 	return &next
 }
 
@@ -258,9 +260,10 @@ func (s *Set) Find(id git.ID) (Object, bool, error) { return s.FindIf(id, nil) }
 // FindIf returns a form of id that suits.
 func (s *Set) FindIf(id git.ID, suits func(Object) bool) (o Object, ok bool, err error) {
 	if ok, err = s.find(&id, suits, &o); !ok {
-		o = Object{}
+		return Object{}, false, err
 	}
-	return o, ok, err
+	s.note(id, PartRow, 0)
+	return o, true, err
 }
 
 // Loosely returns a Set that takes any form for the first, and so opens no older pack than it must.

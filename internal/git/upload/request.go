@@ -60,6 +60,7 @@ type Request struct {
 	hasSince               bool           // deepen.Since may still be zero
 	excludedRefs           []string
 	filter                 packer.Filter
+	filterSpec             string
 	thin, offsetDeltas     bool
 	includeTags, quiet     bool
 	done, waitForDone      bool
@@ -158,7 +159,8 @@ func (r *Request) readFetchLine(key, value []byte) (err error) {
 		r.excludedRefs = append(r.excludedRefs, string(value))
 		err = r.check()
 	case "filter":
-		r.filter, err = packer.ParseFilter(string(value))
+		r.filterSpec = string(value)
+		r.filter, err = packer.ParseFilter(r.filterSpec)
 	default:
 		return unexpected(key)
 	}

@@ -114,6 +114,7 @@ func (s *Server) Serve(ctx context.Context, w io.Writer, repo Repository, req *R
 func (s *Server) fetch(ctx context.Context, out *response, repo Repository, req *Request, cache *Cache) error {
 	f := &fetch{Request: req, ctx: ctx, out: out, repo: repo, objects: repo.Objects(), cache: cache, made: s.made}
 	f.graph = history.NewGraph(ctx, f.objects, repo.NoteLongRead)
+	f.expectReads()
 	if req.version == 2 {
 		return f.explainMissing(f.answerV2())
 	}

@@ -80,7 +80,7 @@ func checkForm(r Request) error {
 // describeUpdates works out the facts that need objects, so that applying the
 // entry needs refs only.
 func (p *pusher) describeUpdates(ctx context.Context) error {
-	objects := withPack(p.snapshot.Objects(ctx).Or(p.Uploaded), p.result)
+	objects := p.snapshot.WithShortcut(ctx, withPack(p.snapshot.Objects(ctx).Or(p.Uploaded), p.result))
 	for i := range p.Updates {
 		u := &p.Updates[i]
 		u.Peeled, u.Forced = git.ID{}, false

@@ -125,6 +125,9 @@ func (s *copySearch) find() (copies *idList, err error) {
 		return nil
 	}
 	coldTrees := min(minColdTrees+s.unfoundBytes/bytesPerColdTree, maxColdTrees)
+	if !isLarge && s.Objects.Borrows() {
+		coldTrees = 0 // It could save less than a call takes.
+	}
 	for i := 0; i < len(s.trees.ids) && s.unfoundBytes > 0 && allowedBytes > 0 && err == nil; i++ {
 		if !s.Objects.CanReadAtOnce(s.trees.ids[i], allowedBytes) {
 			coldTrees--
@@ -150,7 +153,7 @@ func (s *copySearch) find() (copies *idList, err error) {
 
 // dropCopies takes out of the changes what is under the client's commits next to the span, or beyond a cut.
 func (p *listPlan) dropCopies() error {
-	if len(p.edges.ids) == 0 || p.sealed != nil {
+	if len(p.edges.ids) == 0 || p.sealed != nil || p.isRehearsal {
 		return nil
 	}
 	changes := p.ids[p.snapshotLen:]

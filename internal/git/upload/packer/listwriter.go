@@ -62,6 +62,9 @@ func (w *listWriter) writeOne(i int, withBlobs bool) error {
 		return err
 	}
 	w.offsets[i] = inProgress
+	if w.isRehearsal && object.Size > pack.BlockBytes {
+		return nil
+	}
 	entry, err := w.Objects.Entry(object)
 	if err != nil {
 		return err

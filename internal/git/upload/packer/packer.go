@@ -94,6 +94,8 @@ type job struct {
 	nextBodies func() ([]pack.Object, error)
 	// gatheredEntries counts those that were asked for because they were not here.
 	gatheredEntries int64
+	// isRehearsal is for [Rehearse].
+	isRehearsal bool
 }
 
 // Write writes the pack that spec asks for.

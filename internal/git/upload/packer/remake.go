@@ -100,6 +100,9 @@ func (j *job) writeMade(out *stream, r recipe) (written bool, err error) {
 		return true, out.writeRemembered(r, known)
 	}
 	data, ok, err := r.encode()
+	if j.isRehearsal && err == nil {
+		return true, nil
+	}
 	size := int64(len(data))
 	if r.isLarge || size > maxPooledBytes {
 		defer cost.Of(j.ctx).Release(pack.HeldBodies)
@@ -170,7 +173,7 @@ func (j *job) encode(objects *pack.Set, object pack.Object, base git.ID) (data [
 		return nil, false, err
 	}
 	to, err := j.bodyOf(objects, object)
-	if err != nil || !mayResemble(from, to) {
+	if err != nil || j.isRehearsal || !mayResemble(from, to) {
 		return nil, false, err
 	}
 	data = new(pack.Encoder).Delta(from, to, len(to)*3/4-object.ID.Hash().Size())
