@@ -31,6 +31,7 @@ func (o objectsOnly) Objects() *pack.Set          { return o.objects }
 func (objectsOnly) SnapshotPack() packer.Snapshot { return packer.Snapshot{} }
 func (objectsOnly) Segments() []packer.Segment    { return nil }
 func (objectsOnly) TagsVersion() uint64           { return 0 }
+func (objectsOnly) BeginLongListing() error       { return nil }
 func (objectsOnly) NoteLongRead()                 {}
 func (objectsOnly) Refs(string, string) iter.Seq2[git.Ref, error] {
 	return func(func(git.Ref, error) bool) {}

@@ -13,7 +13,6 @@ import (
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
-	"kedge.dev/kedge/internal/git/upload/packer"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -94,5 +93,5 @@ func (s *Snapshot) prepareLoan(ctx context.Context, loan *pack.Loan, task []byte
 	if err := objects.Prepare(loan); err != nil || task == nil {
 		return err
 	}
-	return upload.Rehearse(ctx, objects.Noting(loan), func() packer.Snapshot { return s.SnapshotPack(ctx).Snapshot }, task)
+	return upload.Rehearse(ctx, objects.Noting(loan), task)
 }

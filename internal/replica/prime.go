@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -92,12 +93,5 @@ func (r *Replica) prime(ctx context.Context) error {
 	if err := openAll(ctx, snapshot.current.packs.stored); err != nil {
 		return err
 	}
-	for _, s := range hashTables(snapshot.current) {
-		for offset := s.start; offset < s.end; offset += warmStepBytes {
-			if err := r.set.blocks.Warm(ctx, s.head, offset, min(offset+warmStepBytes, s.end)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return keepHashTables(ctx, snapshot.current, math.MaxInt)
 }

@@ -88,7 +88,8 @@ func (s *server) pushManyRefs() *wal.Push {
 // list counts the refs, and calls begun once it has the first.
 func (s *server) list(begun func()) (n int, failure error) {
 	err := s.WithSnapshot(s.t.Context(), s.Confirm, nil, func(snap *replica.Snapshot) error {
-		if err := snap.KeepTables(s.t.Context()); err != nil {
+		snap.KeepTables()
+		if err := snap.CheckTables(s.t.Context()); err != nil {
 			return err
 		}
 		for _, err := range snap.Refs.Scan("", "") {

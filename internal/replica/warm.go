@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -84,15 +85,14 @@ func (w *warmer) warm(steps int) {
 	}
 	defer v.release()
 	w.log.startOpening(v.packs.stored)
-	var spans []span
 	if w.isOneOfMany() {
-		spans = hashTables(v)
-	} else {
-		for _, t := range v.tables {
-			t.complete(w.tasks.Context(), w.set.config.Cache)
-		}
-		spans = w.wanted(v)
+		_ = keepHashTables(w.tasks.Context(), v, steps) // Whoever needs the blocks will meet the error.
+		return
 	}
+	for _, t := range v.tables {
+		t.complete(w.tasks.Context(), w.set.config.Cache)
+	}
+	spans := w.wanted(v)
 	var missingBytes int64
 	for _, s := range spans {
 		missingBytes += min(s.head.MissingBytes(), s.end-s.start)
@@ -134,6 +134,24 @@ func hashTables(v *readState) (spans []span) {
 		}
 	}
 	return spans
+}
+
+// keepHashTables takes some steps to pin them, within the share that indexes have. Otherwise a full cache would never have a new
+// pack's, and the clones that pass through it would evict the others.
+func keepHashTables(ctx context.Context, v *readState, steps int) error {
+	for _, s := range hashTables(v) {
+		for start := max(s.start, s.tableKeptTo.Load()); start < s.end && s.mayPin(s.end-start); start += warmStepBytes {
+			if steps--; steps < 0 {
+				return nil
+			}
+			end := min(start+warmStepBytes, s.end, s.head.Size())
+			if err := s.head.Keep(ctx, start, end); err != nil {
+				return err
+			}
+			s.tableKeptTo.Store(end)
+		}
+	}
+	return nil
 }
 
 // wanted returns what a copy should have. If there are segments, the packs between the newest of those and the young ones

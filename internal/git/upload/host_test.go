@@ -43,6 +43,7 @@ func (s *snapshot) Objects() *pack.Set    { return s.objects }
 func (s *snapshot) Segments() []packer.Segment { return nil }
 
 func (s *snapshot) SnapshotPack() packer.Snapshot { return s.pack }
+func (s *snapshot) BeginLongListing() error       { return nil }
 func (s *snapshot) NoteLongRead()                 {}
 
 func (s *snapshot) search(name string) (int, bool) {

@@ -32,8 +32,7 @@ type rehearsal struct {
 
 // isSmall is false of a fetch that is sure to read more than can be lent.
 func (r *rehearsal) isSmall() bool {
-	isBounded := r.Depth == 1 || (r.Depth == 0 && len(r.Haves) > 0)
-	return isBounded && len(r.Wants) > 0 && len(r.Wants)+len(r.Haves)+len(r.Shallows) <= maxRehearsedIDs
+	return r.Depth <= 1 && len(r.Haves) > 0 && len(r.Wants) > 0 && len(r.Wants)+len(r.Haves)+len(r.Shallows) <= maxRehearsedIDs
 }
 
 // expectReads tells the objects what the fetch will read.
@@ -48,11 +47,11 @@ func (f *fetch) expectReads() {
 	}
 	objects := f.objects
 	// A keeper that lacks the latest push can still lend what that has replaced. After an amend, the first have is no parent.
-	objects.Expect(func() []git.ID { return slices.Concat(objects.Replaced(r.Wants[0]), r.Haves[:min(len(r.Haves), 1)]) }, task)
+	objects.Expect(func() []git.ID { return slices.Concat(objects.Replaced(r.Wants[0]), r.Haves[:1]) }, task)
 }
 
 // Rehearse reads from objects about what the fetch of a [pack.Keeper]'s task will.
-func Rehearse(ctx context.Context, objects *pack.Set, snapshot func() packer.Snapshot, task []byte) (err error) {
+func Rehearse(ctx context.Context, objects *pack.Set, task []byte) (err error) {
 	var r rehearsal
 	if err := cbor.Unmarshal(task, &r); err != nil || !r.isSmall() {
 		return err
@@ -76,10 +75,13 @@ func Rehearse(ctx context.Context, objects *pack.Set, snapshot func() packer.Sna
 	if err := f.findBoundary(); err != nil {
 		return err
 	}
-	if !r.Done && len(r.Haves) > 0 {
+	if len(f.span.Haves) == 0 {
+		return nil // It is a clone.
+	}
+	if !r.Done {
 		if ready, err := f.ready(); err != nil || !ready {
 			return err
 		}
 	}
-	return packer.Rehearse(ctx, packer.Spec{Objects: objects, Graph: f.graph, Snapshot: snapshot, Span: f.span, Filter: f.filter, Thin: r.Thin})
+	return packer.Rehearse(ctx, packer.Spec{Objects: objects, Graph: f.graph, Span: f.span, Filter: f.filter, Thin: r.Thin})
 }

@@ -46,6 +46,8 @@ type explained interface {
 type response struct {
 	w        io.Writer
 	timeline *phase.Timeline
+	// beforeParts, unless nil, can stop an answer that is about to leave before it is complete.
+	beforeParts func() error
 
 	// mu guards what follows from beginPack on, when the timer shares it.
 	mu        sync.Mutex
@@ -158,6 +160,9 @@ func (r *response) send(data []byte) {
 // deliver makes a write, unless one has failed. Meanwhile the timer is stopped, or it would
 // keep another goroutine waiting for each slow client.
 func (r *response) deliver(write func() error) {
+	if r.err == nil && !r.started && r.beforeParts != nil {
+		r.err = r.beforeParts()
+	}
 	if r.err != nil {
 		return
 	}
@@ -251,6 +256,7 @@ func (r *response) close(err error) error {
 		r.timer = nil
 	}
 	r.endPacket()
+	r.beforeParts = nil
 	switch refused, isRefusal := errors.AsType[refusal](err); {
 	case isRefusal:
 		r.abort(refused.Error())

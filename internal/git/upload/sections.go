@@ -65,6 +65,7 @@ var (
 
 func (s *Server) newLister(ctx context.Context, out *response, repo Repository, p peeling, cache *Cache) *lister {
 	gzip, _ := out.w.(*GzipWriter)
+	out.beforeParts = repo.BeginLongListing
 	var version string
 	if fleeting, ok := repo.(Fleeting); ok {
 		version = fleeting.ListVersion()

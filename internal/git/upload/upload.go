@@ -56,6 +56,8 @@ type Repository interface {
 	Segments() []packer.Segment
 	// NoteLongRead is called when a request begins to go through many commits.
 	NoteLongRead()
+	// BeginLongListing is called before the first part of a listing leaves, if more will follow. An error ends it, with nothing written.
+	BeginLongListing() error
 }
 
 // A Server answers requests for any number of repositories, and holds the memos

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -13,8 +14,11 @@ import (
 
 // list has write make a listing of repo, in the way that suits its length and the link.
 func (x *exchange) list(s access.Confirmed, repo upload.Repository, write func(io.Writer) error) error {
-	if err := s.KeepTables(x.ctx); err != nil {
-		return err
+	s.Snapshot().KeepTables()
+	if !trial.On("listing") {
+		if err := repo.BeginLongListing(); err != nil {
+			return err
+		}
 	}
 	whole, unshortened := repo.(viewedRepo)
 	mayBeLong := unshortened && whole.snapshot.RefStats.Count > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")

@@ -10,6 +10,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
@@ -226,7 +227,7 @@ func newBases(s *wal.State, writer wal.Writer, request *upload.Request) (bases [
 // that counted on one of those would be refused.
 func (x toucher) storedBases(s access.Confirmed) []git.ID {
 	if bases := s.Recent.Bases(x.writer()); len(bases) > 0 {
-		stored := storedOf(s.Objects(x.ctx), bases)
+		stored := storedOf(s.Snapshot().WithShortcut(x.ctx, s.Objects(x.ctx)), bases)
 		doomed := x.doomedBases(s, stored)
 		return slices.DeleteFunc(stored, func(id git.ID) bool { return doomed[id] > 0 })
 	}
@@ -234,6 +235,9 @@ func (x toucher) storedBases(s access.Confirmed) []git.ID {
 }
 
 func storedOf(objects *pack.Set, bases []git.ID) (stored []git.ID) {
+	if trial.On("listing") && objects.GatherRows(bases) != nil {
+		return nil // Without a base, a push is only larger.
+	}
 	for _, id := range bases {
 		_, found, err := objects.Find(id)
 		if err != nil {

@@ -106,6 +106,8 @@ func (s viewedRepo) Objects() *pack.Set {
 
 func (s viewedRepo) NoteLongRead() { s.snapshot.NoteLongRead() }
 
+func (s viewedRepo) BeginLongListing() error { return s.snapshot.CheckTables(s.ctx) }
+
 func (s viewedRepo) Ref(name string) (git.Ref, bool, error) {
 	if !shows(s.view, s.snapshot.State, name) {
 		return git.Ref{}, false, nil

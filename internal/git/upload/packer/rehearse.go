@@ -5,7 +5,7 @@ import (
 	"io"
 )
 
-// Rehearse reads what [Write] would for a short list of small objects, apart from what it takes from the snapshot pack. It compresses nothing.
+// Rehearse reads what [Write] would for a short list of small objects. It compresses nothing.
 func Rehearse(ctx context.Context, spec Spec) error {
 	j := &job{Spec: spec, ctx: ctx, isRehearsal: true}
 	if j.Filter.folders != nil || !j.suitsListPlan() {

@@ -42,7 +42,13 @@ func (s *treeAdder) addTree(root git.ID, filter Filter) error {
 		}
 		return err
 	}
-	for i := 0; i < len(unread); i++ {
+	for i, gathered := 0, 0; i < len(unread); i++ {
+		if i == gathered && s.Objects.Borrows() { // One loan brings a level of the folders.
+			gathered = min(len(unread), i+gatheredObjects)
+			if err := s.Objects.GatherBodies(unread[i:gathered]); err != nil {
+				return err
+			}
+		}
 		if err := s.eachEntry(unread[i], visit); err != nil {
 			return err
 		}
