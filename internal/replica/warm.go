@@ -141,9 +141,10 @@ func hashTables(v *readState) (spans []span) {
 func keepHashTables(ctx context.Context, v *readState, steps int) error {
 	for _, s := range hashTables(v) {
 		for start := max(s.start, s.tableKeptTo.Load()); start < s.end && s.mayPin(s.end-start); start += warmStepBytes {
-			if steps--; steps < 0 {
+			if steps == 0 {
 				return nil
 			}
+			steps--
 			end := min(start+warmStepBytes, s.end, s.head.Size())
 			if err := s.head.Keep(ctx, start, end); err != nil {
 				return err

@@ -73,7 +73,7 @@ func TestRememberedListingsAreCurrent(t *testing.T) {
 					}
 				}
 				want.WriteString(pktline.Flush)
-				repo := viewedRepo{t.Context(), &replica.Snapshot{State: state}, v}
+				repo := withoutFiles{viewedRepo{t.Context(), &replica.Snapshot{State: state}, v}}
 				request := &upload.Request{Command: upload.CommandListRefs, Prefixes: []string{prefix}}
 				if err := uploads.Serve(t.Context(), &got, repo, request, &cache); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
 					t.Fatalf("round %d, view %q, prefix %q: %d bytes, want %d; error %v", round, v, prefix, got.Len(), want.Len(), err)
@@ -101,3 +101,8 @@ func gunzip(compressed io.Reader) ([]byte, error) {
 	r.Multistream(false)
 	return io.ReadAll(r)
 }
+
+// withoutFiles is a repository whose snapshot is only a state.
+type withoutFiles struct{ viewedRepo }
+
+func (withoutFiles) BeginLongListing() error { return nil }
