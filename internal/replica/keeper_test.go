@@ -333,7 +333,7 @@ func TestFailedKeeperCostsLittle(t *testing.T) {
 		hedges, bad int
 	}{
 		"one is paused":   {pause, 1, 15 * time.Millisecond, 1, 0},
-		"both are paused": {pause, 2, 100 * time.Millisecond, 1, 0},
+		"both are paused": {pause, 2, 160 * time.Millisecond, 1, 0},
 		"one is dead":     {dead, 1, 0, 0, 0},
 		"both are dead":   {dead, 2, 0, 0, 0},
 		"one is garbled":  {garbled, 1, 0, 0, 1},
@@ -370,11 +370,11 @@ func TestKeeperThatIsBehindAnswersAtOnce(t *testing.T) {
 }
 
 // loanOf asks a keeper for a blob, as a borrower at a snapshot would.
-func (n *node) loanOf(repo wal.Repo, at *replica.Snapshot, b blob) (loan []pack.Lent, err error) {
+func (n *node) loanOf(repo wal.Repo, at *replica.Snapshot, b blob) (loan pack.Answer, err error) {
 	question := must(cbor.Marshal(map[int]any{1: repo, 2: at.Born, 3: at.Generation, 4: []pack.Want{{ID: b.id(), Parts: pack.PartBody}}}))
 	answer, err := n.Call(n.t.Context(), n.Self(), "loan", question)
 	if err != nil {
-		return nil, err
+		return loan, err
 	}
 	return loan, cbor.Unmarshal(answer, &loan)
 }
@@ -386,7 +386,7 @@ func TestKeeperLendsOnlyWhatItsRepositoryServes(t *testing.T) {
 			at := m.writer.confirm()
 			defer at.Release()
 			loan, _ := keeper.loanOf(repo, at, secret)
-			return len(loan) > 0
+			return len(loan.Lent) > 0
 		}
 		if m.pass(1); !lent(testRepo) { // Its body is now in the keeper's cache.
 			t.Fatal("a stored object is not lent")
@@ -436,7 +436,7 @@ func TestKeeperThatWaitsForTheBucketAnswersInTimeAndTakesBoundedWork(t *testing.
 		}
 		calls.Wait()
 		served, refused := keeper.metric("kedge_keeper_served_total"), keeper.metric("kedge_keeper_refused_total")
-		if took := time.Since(begun); served != 64 || refused != 36 || took > 40*time.Millisecond {
+		if took := time.Since(begun); served != 64 || refused != 36 || took > 120*time.Millisecond {
 			t.Errorf("it served %d and refused %d, in %v", served, refused, took)
 		}
 	})

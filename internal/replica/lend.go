@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	// A keeper answers after lendingTime with what it has by then. It goes on reading for up to preparingTime, since others will want the same.
-	lendingTime   = 40 * time.Millisecond
+	// A keeper that waits for blocks answers after lendingTime with what it has by then. Its borrower would have waited for the
+	// same blocks, so that is long. It goes on reading for up to preparingTime, since others will want them too.
+	lendingTime   = 120 * time.Millisecond
 	preparingTime = time.Second
 	// A server works on up to maxLoans at once, and on one for each loanMemoryBytes that it has. It refuses any more.
 	maxLoans        = 64
@@ -63,23 +65,29 @@ func (s *Set) serveLoan(ctx context.Context, _ cluster.Member, body []byte) ([]b
 		s.lending.Release(1)
 		close(prepared)
 	}
+	var isBehind atomic.Bool
 	begun := r.tasks.Go(func() {
 		defer end()
-		_ = guard.Run(func() error { return own.prepareLoan(preparing, loan, q.Task) }) // The borrower reads what it is not lent.
+		err := guard.Run(func() error { return own.prepareLoan(preparing, loan, q.Task) })
+		isBehind.Store(errors.Is(err, upload.ErrBehind)) // After any other error, the borrower reads what it is not lent.
 	})
 	if !begun {
 		end()
 	}
 	late := time.NewTimer(lendingTime)
 	defer late.Stop()
+	var answer pack.Answer
 	select {
 	case <-prepared:
+		answer.IsBehind = isBehind.Load()
 	case <-late.C:
+		answer.IsLast = true
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
 	s.metrics.servedLoans.Inc()
-	return cbor.Marshal(snapshot.Objects(cost.With(ctx, cost.Free{})).Lend(loan))
+	answer.Lent = snapshot.Objects(ctx).Lend(loan)
+	return cbor.Marshal(answer)
 }
 
 // prepareLoan is charged to the repository's owner.

@@ -13,7 +13,7 @@ import (
 //
 //   - A row is taken only where the request's own pack has led to it, through its filter and its hash table. It must have that
 //     pack's name, the row's checksum, and the id that was sought. So no loan makes an object exist, or hides one.
-//   - An entry must have the checksum that its row gives.
+//   - An entry must have the checksum that its row gives, and the row of its base the offset that the entry gives.
 //   - A body is taken only for an object that has been found, and must have its hash.
 
 const (
@@ -26,10 +26,19 @@ const (
 
 // A Keeper is elsewhere, and can read a repository's packs without waiting.
 type Keeper interface {
-	// Borrow returns any part of what is wanted, and of what a task would read. It reports false if it should not be asked again.
-	Borrow(ctx context.Context, wants []Want, task []byte) (_ []Lent, ok bool)
+	// Borrow returns any part of what is wanted, and of what a task would read.
+	Borrow(ctx context.Context, wants []Want, task []byte) Answer
 	// Reject says that something which it has lent is wrong.
 	Reject()
+}
+
+// An Answer is that of a [Keeper].
+type Answer struct {
+	Lent []Lent `cbor:"1,keyasint,omitempty"`
+	// IsLast says that the keeper should not be asked again.
+	IsLast bool `cbor:"2,keyasint,omitempty"`
+	// IsBehind says that it lacks what the task begins with. It may have that by the next call.
+	IsBehind bool `cbor:"3,keyasint,omitempty"`
 }
 
 // A Borrower has the loans of one request.
@@ -134,15 +143,18 @@ func (b *Borrower) ask(ctx context.Context, wants ...Want) {
 		wants = append(wants, b.unaskedLocked(others)...)
 		b.mu.Unlock()
 	}
-	loan, ok := b.keeper.Borrow(withoutBorrower(ctx), wants[:min(len(wants), MaxWants)], task)
+	answer := b.keeper.Borrow(withoutBorrower(ctx), wants[:min(len(wants), MaxWants)], task)
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, l := range loan {
+	for _, l := range answer.Lent {
 		b.lent[l.ID] = l.or(b.lent[l.ID])
 		b.bytes += l.bytes()
 	}
-	b.isOver = b.isOver || !ok || b.bytes >= maxBorrowedBytes
+	if answer.IsBehind {
+		b.task = task
+	}
+	b.isOver = b.isOver || answer.IsLast || b.bytes >= maxBorrowedBytes
 }
 
 func (b *Borrower) unaskedLocked(wants []Want) []Want {
@@ -178,17 +190,21 @@ func (f *File) loadSought(ctx context.Context, n int, id *git.ID, o *Object) err
 		return f.loadOnce(ctx, n, o)
 	}
 	l := b.get(*id)
-	if l.Row == nil && ctx.Err() == nil {
+	if l.Row.Bytes == nil && ctx.Err() == nil {
 		b.ask(ctx, Want{ID: *id, Parts: PartRow | PartLikely})
 		l = b.get(*id)
 	}
 	if l.isOf(f, uint32(n)) {
-		if len(l.Row) == rowBytes(f.hash)+offsetBytes && f.decode(n, l.Row, o) == nil && o.ID == *id {
+		if f.decodeLent(l.Row, o) && o.ID == *id {
 			return nil
 		}
 		b.reject()
 	}
 	return f.loadOnce(ctx, n, o)
+}
+
+func (f *File) decodeLent(row LentRow, o *Object) bool {
+	return len(row.Bytes) == rowBytes(f.hash)+offsetBytes && f.decode(int(row.Number), row.Bytes, o) == nil
 }
 
 func (f *File) hasRow(n int) bool {
@@ -221,18 +237,16 @@ func (b *Borrower) entry(ctx context.Context, o Object) (Entry, bool) {
 		return Entry{}, false
 	}
 	e, err := o.check(l.Entry)
-	if err != nil {
-		b.reject()
-		return Entry{}, false
-	}
+	isSound := err == nil
 	if e.Kind == KindOffsetDelta {
-		var base Object
-		if found, _ := o.File.findOnce(ctx, &l.Base, &base); !found || base.Offset != o.Offset-e.BaseDistance {
-			return Entry{}, false
-		}
-		e.BaseID, e.BaseRow = base.ID, base.Row
+		e.lentBase = new(Object)
+		isSound = o.File.decodeLent(l.BaseRow, e.lentBase) && e.lentBase.Offset == o.Offset-e.BaseDistance
+		e.BaseID, e.BaseRow = e.lentBase.ID, e.lentBase.Row
 	}
-	return e, true
+	if !isSound {
+		b.reject()
+	}
+	return e, isSound
 }
 
 func (b *Borrower) mayAskForEntry() bool {

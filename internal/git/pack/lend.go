@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"slices"
 	"sync"
 
 	"kedge.dev/kedge/internal/git"
@@ -14,8 +13,10 @@ const (
 	// A larger entry is much of a block, and a larger body would keep the others waiting.
 	maxLentEntryBytes = 64 << 10
 	maxLentBodyBytes  = 1 << 20
+	// maxNotedBytes bounds the bodies that are made for one loan. Most are lent as deltas.
+	maxNotedBytes = 4 * MaxLoanBytes
 	// lentOverheadBytes is about what a [Lent] takes beside its entry and its body.
-	lentOverheadBytes = 160
+	lentOverheadBytes = 200
 )
 
 // Parts says what is wanted of an object. Its row comes in any case.
@@ -40,14 +41,18 @@ type Want struct {
 // Lent is what a [Keeper] says of one object. Any of its bytes may be nil.
 type Lent struct {
 	ID git.ID `cbor:"1,keyasint"`
-	// Row, which ends with the next one's offset, and Entry are as the named pack has them.
-	Pack      string `cbor:"2,keyasint,omitempty"`
-	RowNumber uint32 `cbor:"3,keyasint,omitempty"`
-	Row       []byte `cbor:"4,keyasint,omitempty"`
-	Entry     []byte `cbor:"5,keyasint,omitempty"`
-	// Base is that of an offset delta. Its row is lent too.
-	Base git.ID `cbor:"6,keyasint,omitzero"`
-	Body []byte `cbor:"7,keyasint,omitempty"`
+	// Row and Entry are as the named pack has them. BaseRow comes with an offset delta.
+	Pack    string  `cbor:"2,keyasint,omitempty"`
+	Row     LentRow `cbor:"3,keyasint,omitzero"`
+	Entry   []byte  `cbor:"4,keyasint,omitempty"`
+	BaseRow LentRow `cbor:"5,keyasint,omitzero"`
+	Body    []byte  `cbor:"6,keyasint,omitempty"`
+}
+
+// A LentRow ends with the next row's offset.
+type LentRow struct {
+	Number uint32 `cbor:"1,keyasint"`
+	Bytes  []byte `cbor:"2,keyasint"`
 }
 
 // Named is a [Source] whose name always stands for the same bytes, on any server.
@@ -55,7 +60,7 @@ type Named interface{ Name() string }
 
 func (l *Lent) isOf(f *File, row uint32) bool {
 	source, ok := f.source.(Named)
-	return ok && l.Row != nil && l.RowNumber == row && l.Pack == source.Name()
+	return ok && l.Row.Bytes != nil && l.Row.Number == row && l.Pack == source.Name()
 }
 
 func (l *Lent) bytes() int { return lentOverheadBytes + len(l.Entry) + len(l.Body) }
@@ -65,7 +70,7 @@ func (l Lent) or(earlier Lent) Lent {
 	if l.Body == nil {
 		l.Body = earlier.Body
 	}
-	if l.Row == nil || (l.Entry == nil && l.Pack == earlier.Pack) {
+	if l.Row.Bytes == nil || (l.Entry == nil && l.Pack == earlier.Pack) {
 		earlier.ID, earlier.Body = l.ID, l.Body
 		return earlier
 	}
@@ -99,7 +104,7 @@ func (l *Loan) add(id git.ID, parts Parts, bytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	had, isListed := l.parts[id]
-	if l.bytes > MaxLoanBytes || (!isListed && len(l.order) == MaxWants) {
+	if l.bytes > maxNotedBytes || (!isListed && len(l.order) == MaxWants) {
 		l.full()
 		return
 	}
@@ -208,30 +213,31 @@ func (s *Set) Lend(l *Loan) (loan []Lent) {
 	wants, bytes := l.wants(), 0
 	for i := 0; i < len(wants) && bytes <= MaxLoanBytes; i++ {
 		w := wants[i]
-		o, found, _ := listed.Find(w.ID) // The borrower reads whatever it is not lent.
-		if !found {
+		o, isListed, _ := listed.Find(w.ID) // The borrower reads whatever it is not lent.
+		if !isListed {
+			var found bool
 			if o, found, _ = r.Find(w.ID); !found {
 				continue
 			}
 		}
 		lent, parts := Lent{ID: w.ID}, w.Parts.of(o)
+		if parts&PartBody != 0 && i >= l.asked && isListed && l.canMake(o) {
+			parts = PartEntry
+		}
 		lent.takeForm(o, parts&PartEntry != 0)
-		if parts&PartBody != 0 && (i < l.asked || !l.spares(o)) {
+		if parts&PartBody != 0 {
 			lent.Body, _ = s.cache.get(w.ID)
 		}
-		if !lent.Base.IsZero() {
-			wants = append(wants, Want{ID: lent.Base})
-		}
-		if lent.Row != nil || lent.Body != nil {
+		if lent.Row.Bytes != nil || lent.Body != nil {
 			loan, bytes = append(loan, lent), bytes+lent.bytes()
 		}
 	}
-	return slices.Clip(loan)
+	return loan
 }
 
-// spares reports whether a borrower can make a body from a tail, which every replica has, and the rest of the loan.
-func (l *Loan) spares(o Object) bool {
-	if o.Offset < o.File.tailStart() {
+// canMake reports whether a borrower can make a body from its entry and the rest of the loan. Each version of a folder then takes a few bytes.
+func (l *Loan) canMake(o Object) bool {
+	if o.Length > maxLentEntryBytes {
 		return false
 	}
 	e, err := o.entry(withoutWaiting)
@@ -240,23 +246,31 @@ func (l *Loan) spares(o Object) bool {
 	return err == nil && (!e.IsDelta() || l.parts[e.BaseID]&PartBody != 0)
 }
 
-// takeForm copies an object's row and entry, unless they are in the tail.
+// takeForm copies an object's row and entry, unless they are in the tail, which every replica has.
 func (l *Lent) takeForm(o Object, withEntry bool) {
 	source, isNamed := o.File.source.(Named)
-	if !isNamed || (o.File.hasIndexInTail() && (!withEntry || o.Offset >= o.File.tailStart())) {
+	withEntry = withEntry && o.Offset < o.File.tailStart()
+	if !isNamed || (o.File.hasIndexInTail() && !withEntry) {
 		return
 	}
-	row, err := o.File.appendRows(withoutWaiting, nil, int(o.Row), 1)
-	if err != nil {
-		return
-	}
-	l.Pack, l.RowNumber, l.Row = source.Name(), o.Row, row
+	l.Pack, l.Row = source.Name(), o.File.lendRow(o.Row)
 	if !withEntry {
 		return
 	}
-	if e, err := o.entry(withoutWaiting); err == nil {
-		if l.Entry = e.Raw; e.Kind == KindOffsetDelta {
-			l.Base = e.BaseID
-		}
+	e, err := o.entry(withoutWaiting)
+	if e.Kind == KindOffsetDelta {
+		l.BaseRow = o.File.lendRow(e.BaseRow)
 	}
+	if err == nil && (e.Kind != KindOffsetDelta || l.BaseRow.Bytes != nil) {
+		l.Entry = e.Raw
+	}
+}
+
+// lendRow has no bytes unless they are here, and sound.
+func (f *File) lendRow(n uint32) LentRow {
+	data, _ := f.appendRows(withoutWaiting, nil, int(n), 1)
+	if row := (LentRow{Number: n, Bytes: data}); f.decodeLent(row, new(Object)) {
+		return row
+	}
+	return LentRow{}
 }

@@ -283,6 +283,9 @@ func (r *reader) base(o Object, e Entry) (Object, bool, error) {
 		}
 		return r.First(e.BaseID)
 	}
+	if e.lentBase != nil {
+		return *e.lentBase, true, nil
+	}
 	var base Object
 	err := o.File.load(r.context(), int(e.BaseRow), &base)
 	return base, err == nil, err

@@ -3,6 +3,7 @@ package upload_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -65,7 +66,8 @@ func noEntries(git.ID) []byte { return nil }
 
 // A testKeeper lends from some packs, as a server does.
 type testKeeper struct {
-	objects *pack.Set
+	// later, unless nil, is what it has after the first call.
+	objects, later *pack.Set
 	// extra is lent as if it had been asked for, and damage may change each loan.
 	extra  []pack.Want
 	damage func([]pack.Lent)
@@ -75,13 +77,13 @@ type testKeeper struct {
 	waits atomic.Int64
 }
 
-func (k *testKeeper) Borrow(ctx context.Context, wants []pack.Want, task []byte) ([]pack.Lent, bool) {
+func (k *testKeeper) Borrow(ctx context.Context, wants []pack.Want, task []byte) (answer pack.Answer) {
 	k.calls.Add(1)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	loan := pack.NewLoan(slices.Concat(wants, k.extra), stop)
 	if k.objects.Prepare(loan) == nil && task != nil {
-		_ = upload.Rehearse(ctx, k.objects.Noting(loan), task) // It fails if the keeper is behind.
+		answer.IsBehind = errors.Is(upload.Rehearse(ctx, k.objects.Noting(loan), task), upload.ErrBehind)
 	}
 	lent := k.objects.Lend(loan)
 	for i := range lent {
@@ -90,7 +92,11 @@ func (k *testKeeper) Borrow(ctx context.Context, wants []pack.Want, task []byte)
 	if k.damage != nil {
 		k.damage(lent)
 	}
-	return lent, true
+	if k.later != nil {
+		k.objects = k.later
+	}
+	answer.Lent = lent
+	return answer
 }
 
 func (k *testKeeper) Reject() { k.rejections.Add(1) }
@@ -165,21 +171,31 @@ func (c crowd) push(t *testing.T, live *pack.Set, sent []byte) ([]byte, error) {
 
 func TestSmallFetchBorrowsOnceAndWaitsForNoBlock(t *testing.T) {
 	c := newCrowd(t)
-	for name, test := range map[string]struct {
-		request     []byte
-		keeperFiles int
-	}{
-		"just pushed":           {c.fetchOf("main", 1), 2},
-		"the keeper is behind":  {c.fetchOf("main", 1), 1},
-		"a branch":              {c.fetchOf("main", 12), 2},
-		"an old commit":         {c.fetchOf("main~30", 3), 2},
-		"with no blobs":         {c.fetchOf("main", 12, "filter blob:none"), 2},
-		"a shallow client's ci": {c.fetchOf("main~5", 1, "deepen 1", "done"), 2},
+	for name, request := range map[string][]byte{
+		"just pushed":           c.fetchOf("main", 1),
+		"a branch":              c.fetchOf("main", 12),
+		"an old commit":         c.fetchOf("main~30", 3),
+		"with no blobs":         c.fetchOf("main", 12, "filter blob:none"),
+		"a shallow client's ci": c.fetchOf("main~5", 1, "deepen 1", "done"),
 	} {
-		k, alone := c.keeper(t, test.keeperFiles), new(atomic.Int64)
-		got, want := c.sent(t, k.borrower(t, c.files), test.request), c.sent(t, remote(t, c.files, alone), test.request)
+		k, alone := c.keeper(t, 2), new(atomic.Int64)
+		got, want := c.sent(t, k.borrower(t, c.files), request), c.sent(t, remote(t, c.files, alone), request)
 		if !slices.Equal(got, want) || k.calls.Load() != 1 || k.waits.Load() > 0 || alone.Load() < 10 {
 			t.Errorf("%s: sent %d of %d objects after %d calls and %d reads, and alone %d", name, len(got), len(want), k.calls.Load(), k.waits.Load(), alone.Load())
+		}
+	}
+}
+
+func TestKeeperThatIsBehindLendsWhatThePushReplaced(t *testing.T) {
+	c := newCrowd(t)
+	request := c.fetchOf("main", 1)
+	want := c.sent(t, remote(t, c.files, nil), request)
+	// Three of the folders were pushed whole, so only a comparison shows what they replaced.
+	for most, later := range map[int64]*pack.Set{4: nil, 2: remote(t, c.files, nil)} {
+		k := c.keeper(t, 1)
+		k.later = later
+		if got := c.sent(t, k.borrower(t, c.files), request); !slices.Equal(got, want) || k.calls.Load() > most || k.waits.Load() > 0 {
+			t.Errorf("sent %d of %d objects after %d calls and %d reads; want %d calls", len(got), len(want), k.calls.Load(), k.waits.Load(), most)
 		}
 	}
 }
@@ -196,7 +212,16 @@ func TestSmallPushBorrowsTwiceAtMostAndWaitsForNoBlock(t *testing.T) {
 // damages has, for each field of a loan, ways to get it wrong.
 func damages() map[string]func([]pack.Lent) {
 	all := map[string]func([]pack.Lent){}
-	for field := range reflect.TypeFor[pack.Lent]().Fields() {
+	fields := slices.Collect(reflect.TypeFor[pack.Lent]().Fields())
+	for _, outer := range fields {
+		if outer.Type == reflect.TypeFor[pack.LentRow]() {
+			for inner := range outer.Type.Fields() {
+				inner.Name, inner.Index = outer.Name+inner.Name, slices.Concat(outer.Index, inner.Index)
+				fields = append(fields, inner)
+			}
+		}
+	}
+	for _, field := range fields {
 		of := func(l *pack.Lent) reflect.Value { return reflect.ValueOf(l).Elem().FieldByIndex(field.Index) }
 		each := func(change func(reflect.Value)) func([]pack.Lent) {
 			return func(loan []pack.Lent) {

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -18,6 +19,9 @@ import (
 
 // maxRehearsedIDs bounds what such a fetch names.
 const maxRehearsedIDs = 128
+
+// ErrBehind means that a keeper does not yet have what a fetch wants.
+var ErrBehind = errors.New("the keeper is behind")
 
 // A rehearsal is the task of a [pack.Keeper]: as much of a [Request] as decides what is read.
 type rehearsal struct {
@@ -50,7 +54,7 @@ func (f *fetch) expectReads() {
 	objects.Expect(func() []git.ID { return slices.Concat(objects.Replaced(r.Wants[0]), r.Haves[:1]) }, task)
 }
 
-// Rehearse reads from objects about what the fetch of a [pack.Keeper]'s task will.
+// Rehearse reads from objects about what the fetch of a [pack.Keeper]'s task will. It fails with [ErrBehind] if they lack a want.
 func Rehearse(ctx context.Context, objects *pack.Set, task []byte) (err error) {
 	var r rehearsal
 	if err := cbor.Unmarshal(task, &r); err != nil || !r.isSmall() {
@@ -69,7 +73,10 @@ func Rehearse(ctx context.Context, objects *pack.Set, task []byte) (err error) {
 	if err := f.findCommons(); err != nil {
 		return err
 	}
-	if err := f.resolveWants(); err != nil {
+	err = f.resolveWants()
+	if _, isRefusal := errors.AsType[refusal](err); isRefusal {
+		return ErrBehind
+	} else if err != nil {
 		return err
 	}
 	if err := f.findBoundary(); err != nil {

@@ -113,6 +113,9 @@ func (s *copySearch) find() (copies *idList, err error) {
 	defer cost.Of(s.ctx).Release(searching)
 	const entryBytes = 2 * git.MaxIDBytes
 	copies = &idList{}
+	if s.isRehearsal {
+		return copies, nil // A borrower searches only the trees that it has.
+	}
 	isLarge := s.unfoundBytes >= largeCopyBytes
 	allowedBytes := treeBytesPerCopiedByte * s.unfoundBytes
 	visit := func(id git.ID, t git.Type) error {
@@ -153,13 +156,18 @@ func (s *copySearch) find() (copies *idList, err error) {
 
 // dropCopies takes out of the changes what is under the client's commits next to the span, or beyond a cut.
 func (p *listPlan) dropCopies() error {
-	if len(p.edges.ids) == 0 || p.sealed != nil || p.isRehearsal {
+	if len(p.edges.ids) == 0 || p.sealed != nil {
 		return nil
 	}
 	changes := p.ids[p.snapshotLen:]
 	farRoots, err := p.treesBeyondCut()
 	if err != nil {
 		return err
+	}
+	if p.Objects.Borrows() {
+		if err := p.Objects.GatherRows(changes[:min(len(changes), gatheredObjects)]); err != nil {
+			return err
+		}
 	}
 	s, err := p.newCopySearch(p.edges.ids, farRoots)
 	for i := 0; i < len(changes) && err == nil; i++ {
