@@ -175,6 +175,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A fold makes nobody wait, and a cold push waits for its bases together](decisions/folded-objects.md)
 1. [In a folder, readers sync too](decisions/folder-bucket.md)
 1. [Gossip sends its backlog at once, and resting is no news](decisions/gossip-rounds.md)
+1. [In a crowd, requests borrow from keepers](decisions/keepers.md)
 1. [A server with no peers reads whole stripes, and the snapshot pack first](decisions/lone-servers-on-real-history.md)
 1. [Many small repositories: fewer requests, and no key that the whole fleet reads](decisions/many-repositories.md)
 1. [Membership: gossip proposes, a ping decides](decisions/membership.md)
