@@ -254,7 +254,8 @@ func TestServerOfAnEarlierReleaseIsNeverAsked(t *testing.T) {
 		}
 	}
 	inMesh(t, 24, older, func(t *testing.T, m *mesh) {
-		if m.nodes[0].borrow(m.old[100]); m.calls.Load() > 0 {
+		m.nodes[0].borrow(m.old[100])
+		if m.calls.Load() > 0 {
 			t.Errorf("%d calls", m.calls.Load())
 		}
 	})
@@ -388,7 +389,8 @@ func TestKeeperLendsOnlyWhatItsRepositoryServes(t *testing.T) {
 			loan, _ := keeper.loanOf(repo, at, secret)
 			return len(loan.Lent) > 0
 		}
-		if m.pass(1); !lent(testRepo) { // Its body is now in the keeper's cache.
+		m.pass(1)
+		if !lent(testRepo) { // Its body is now in the keeper's cache.
 			t.Fatal("a stored object is not lent")
 		}
 		other := m.writer.set.Open("acme/other")
@@ -415,7 +417,8 @@ func TestKeeperLendsOnlyWhatItsRepositoryServes(t *testing.T) {
 		if lent(testRepo) {
 			t.Error("it is lent by a keeper that has not heard of its removal")
 		}
-		if keeper.confirm().Release(); lent(testRepo) {
+		keeper.confirm().Release()
+		if lent(testRepo) {
 			t.Error("it is lent after its removal")
 		}
 	})

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// MaxWants bounds the objects of one loan, and MaxLoanBytes about its size.
-	MaxWants     = 2048
+	// MaxWants bounds the objects of one loan.
+	MaxWants = 2048
+	// MaxLoanBytes is about the most that one takes.
 	MaxLoanBytes = 2 << 20
 	// A larger entry is much of a block, and a larger body would keep the others waiting.
 	maxLentEntryBytes = 64 << 10
