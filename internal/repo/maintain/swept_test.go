@@ -289,6 +289,7 @@ func (served) Ref(string) (git.Ref, bool, error)              { return git.Ref{}
 func (served) Refs(_, _ string) iter.Seq2[git.Ref, error]     { return func(func(git.Ref, error) bool) {} }
 func (served) RangeVersion(_, _ string) ([]byte, bool, error) { return nil, false, nil }
 func (served) TagsVersion() uint64                            { return 0 }
+func (served) BeginLongListing() error                        { return nil }
 func (s served) Objects() *pack.Set                           { return s.Snapshot.Objects(s.ctx) }
 
 func (s served) SnapshotPack() packer.Snapshot { return s.Snapshot.SnapshotPack(s.ctx).Snapshot }
