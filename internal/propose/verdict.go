@@ -15,7 +15,6 @@ import (
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/base/phase"
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -127,11 +126,7 @@ func (p *Proposer) makeDurable(ctx context.Context, position wal.Position) error
 func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit.Head, timeline *phase.Timeline) {
 	sent := time.Now()
 	if !p.set.commits.IsFirst(p.Repo(), proposal, known) && !proposal.Barrier {
-		readBy := p.set.commits.SwapTime()
-		if len(proposal.Uploads) > 0 && trial.On("early-look") {
-			readBy = readBy * 2 / 3 // The look for its files must follow that read, and can then end with the swap.
-		}
-		defer p.ExpectVerdict(proposal.ID, readBy)()
+		defer p.ExpectVerdict(proposal.ID, p.set.commits.SwapTime())()
 	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {
 		timeline.Add(phase.Forwarding, time.Since(sent)-head.Held())

@@ -9,7 +9,6 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/phase"
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/repo/access"
@@ -108,9 +107,6 @@ func (x *exchange) fetch() error {
 			return nil
 		}
 		s.NoteDemand()
-		if trial.On("prefetch-again") {
-			x.caller.Warmup().Prefetch(request.Prefixes) // The read may have been the first to tell of the push.
-		}
 		// This seldom has anything to log, but then it waits for a commit.
 		if err := x.toucher().logFetchedRefs(s, request); err != nil {
 			return err
