@@ -98,6 +98,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A full store costs credit, and dials are bounded](decisions/store-credit.md)
 1. [A confirmed write is trusted](decisions/trusted-writes.md)
 1. [A deleted repository is kept in its name's log, and undeleting is a fork](decisions/undelete.md)
+1. [Which of the loop's waits can be hidden](decisions/waits-in-series.md)
 1. [Late refusals were posts, and a push has no large cost left to cut](decisions/what-an-overload-costs.md)
 1. [What the loop costs, and why each row still misses](decisions/what-the-loop-costs.md)
 
