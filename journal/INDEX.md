@@ -200,7 +200,6 @@
 
 #### Security
 
-1. [What a mirror has dropped is readable after an undelete, and its LFS objects always are](bugs/open/dropped-values-are-not-all-withheld.md)
 1. [A rebuilt table of LFS objects shows an upload to which another subject had pointed](bugs/open/rebuilt-lfs-table-confirms-an-upload.md)
 
 #### Crash or hang
@@ -669,6 +668,7 @@
 1. [A server with a damaged disk forgot revocations in a restore of the bucket](bugs/fixed/damaged-list-forgets-revocations.md)
 1. [One damaged spot on a disk still made a running server forget revocations](bugs/fixed/damaged-root-forgets-revocations.md)
 1. [A writer could take the default branch from a protected main](bugs/fixed/default-branch-late.md)
+1. [What a mirror had dropped was readable after an undelete, and its LFS objects always were](bugs/fixed/dropped-values-are-not-all-withheld.md)
 1. [What a mirror's source had removed stayed readable for good](bugs/fixed/dropped-values-stay-readable.md)
 1. [A ref that had a protected ref's short name before the protection was still taken for it](bugs/fixed/earlier-namesake.md)
 1. [An empty flag was taken for an absent one](bugs/fixed/empty-flag-means-everything.md)

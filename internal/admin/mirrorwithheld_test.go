@@ -3,6 +3,7 @@ package admin_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -154,6 +155,119 @@ func TestOnlyAnAdministratorBuildsOnAWithheldCommit(t *testing.T) {
 			}
 			w.collect("acme/web")
 			w.run("verify", "acme/web")
+		})
+	}
+}
+
+func TestWithheldValuesStayWithheldAcrossAnUndelete(t *testing.T) {
+	w, work := forgetful(t)
+	old, commit := w.dropBranch(work)
+	blob, reader := work.Git("rev-parse", "main:secret"), w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})
+	w.run("mirror", "acme/web", old.url, "--finish")
+	w.collect("acme/web")
+	w.retainForLong()
+	check := func(repo string) {
+		t.Helper()
+		w.run("verify", repo)
+		if ways, own := w.gives(reader, repo, commit, blob), w.gives(w.c.Token, repo, commit, blob); len(ways) > 0 || len(own) != allWays {
+			t.Errorf("%s gives it to a reader by %q, and to an administrator by %q", repo, ways, own)
+		}
+	}
+	for range 2 {
+		w.run("repo", "delete", "acme/web")
+		w.run("repo", "undelete", "acme/web")
+		check("acme/web")
+	}
+	w.run("repo", "delete", "acme/web")
+	w.run("repo", "undelete", "acme/web", "--as", "acme/back")
+	check("acme/back")
+	w.run("repo", "fork", "acme/back", "ann/web")
+	if ways := w.gives(w.c.Token, "ann/web", commit, blob); len(ways) > 0 {
+		t.Errorf("a fork gives it by %q", ways)
+	}
+}
+
+// retainForLong restarts the server, so that it collects nothing by itself and can undelete.
+func (w way) retainForLong() {
+	s := w.c.Servers[0]
+	s.Stop()
+	s.Flags = []string{"--retain", "24h"}
+	s.Start()
+}
+
+func TestLFSObjectOfAWithheldValueIsWithheld(t *testing.T) {
+	for _, name := range []string{"new", "reused"} {
+		t.Run(name, func(t *testing.T) {
+			w, work := forgetful(t)
+			s, writer := w.c.Servers[0], w.c.Mint(auth.Grant{Subject: "bob", Repos: []string{"*"}, Access: auth.Write})
+			if name == "reused" { // Its objects are private, and a collection keeps all their pointers.
+				for _, command := range []string{"create", "delete", "create"} {
+					w.run("repo", command, "acme/web")
+				}
+			}
+			all := []string{"kept", "logo", "odd", "merged", "again"}
+			commitWith := func(contents ...string) string {
+				files := map[string]string{".gitattributes": "*.bin filter=lfs\n"}
+				for _, content := range contents {
+					files[content+".txt"], files[lfsFile(".git/lfs", content)] = lfsPointer(content), content
+					if content == "odd" {
+						files["odd.txt"] = strings.ReplaceAll(lfsPointer(content), "\n", "\r\n")
+					}
+				}
+				return work.Commit(files).String()
+			}
+			check := func(when, token, repo string, want ...string) {
+				t.Helper()
+				got := slices.DeleteFunc(slices.Clone(all), func(content string) bool {
+					status, _ := s.Do(http.MethodGet, "/"+repo+".git/info/lfs/objects/"+oidOf(content), token, nil)
+					return status != http.StatusOK
+				})
+				if !slices.Equal(got, want) {
+					t.Errorf("%s, %s gives %q; want %q", when, repo, got, want)
+				}
+			}
+			commitWith("kept")
+			dropped := map[string]string{}
+			for branch, contents := range map[string][]string{"art": {"logo", "odd"}, "merged": {"merged"}, "again": {"again"}} {
+				work.Git("checkout", "-b", branch, "main")
+				dropped[branch] = commitWith(contents...)
+			}
+			work.Git("checkout", "main")
+			w.run("mirror", "acme/web", work.Dir)
+			check("at first", writer, "acme/web", all...)
+			work.Git("branch", "-D", "art", "merged", "again")
+			w.run("mirror", "acme/web", work.Dir, "--finish")
+			w.collect("acme/web")
+			w.run("repo", "gc", "acme/web")
+			check("after a collection", writer, "acme/web", "kept")
+			check("to an administrator", w.c.Token, "acme/web", all...)
+
+			w.retainForLong()
+			w.run("repo", "fork", "acme/web", "ann/web")
+			check("in a fork", w.c.Token, "ann/web", "kept")
+			w.run("repo", "delete", "acme/web")
+			w.run("repo", "undelete", "acme/web", "--as", "acme/back")
+			check("to an administrator after an undelete", w.c.Token, "acme/back", all...)
+			remote := testcluster.WithToken(s.URL, writer) + "/acme/back.git"
+			work.Commit(map[string]string{"planted": lfsPointer("again")})
+			work.Git("push", "--no-verify", remote, "main:planted")
+			w.run("repo", "gc", "acme/back")
+			check("for a pointer alone", writer, "acme/back", "kept")
+
+			send := func(method, path, token, body string) {
+				t.Helper()
+				if status, answer := s.Do(method, path, token, strings.NewReader(body)); status >= http.StatusMultipleChoices {
+					t.Fatalf("%s gets %d %s", path, status, answer)
+				}
+			}
+			send(http.MethodPost, "/api/v1/repos/acme/back/refs", w.c.Token, fmt.Sprintf(`{"updates": [{"ref": "art", "new": %q}]}`, dropped["art"]))
+			send(http.MethodPost, "/api/v1/repos/acme/back/merges", w.c.Token, fmt.Sprintf(`{"source": %q, "target": "main"}`, dropped["merged"]))
+			check("once two values are back", writer, "acme/back", all[:4]...)
+			send(http.MethodPut, "/acme/back.git/info/lfs/objects/"+oidOf("again"), writer, "again")
+			work.Git("push", "--no-verify", remote, dropped["again"]+":refs/heads/again")
+			w.run("repo", "gc", "acme/back")
+			w.run("verify", "acme/back")
+			check("once the last is pushed again", w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read}), "acme/back", all...)
 		})
 	}
 }

@@ -21,6 +21,8 @@ type LFSReader struct {
 	By wal.Uploader
 	// SeesDeleted also looks in a deleted repository.
 	SeesDeleted bool
+	// SeesWithheld also finds what only the dropped values of this repository point to.
+	SeesWithheld bool
 	// Uploads says that it has the content. So no pack is searched for an odd pointer to another's private object.
 	Uploads bool
 }
@@ -53,21 +55,24 @@ func (s *Snapshot) FindLFS(ctx context.Context, r LFSReader, oids []string) (map
 	return now.FindLFS(ctx, r, oids)
 }
 
-// findLFS leaves out the private objects of other uploaders that are unconfirmed, or to which no stored blob points.
+// findLFS leaves out what is withheld from the reader, and the private objects of other uploaders that are unconfirmed, or to which no stored blob points.
 func (s *Snapshot) findLFS(
 	ctx context.Context, lineage []wal.Ancestor, stored func(context.Context) *pack.Set, r LFSReader, oids []string,
 ) (map[string]wal.LFSKey, error) {
 	set := s.replica.set
 	isOthers := func(key wal.LFSKey) bool { return key.IsPrivate() && key.Private.Uploader != r.By }
-	isUnconfirmed := func(key wal.LFSKey) bool { return isOthers(key) && key.Private.Unconfirmed }
-	found, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, oids, isUnconfirmed)
+	isWithheld := func(key wal.LFSKey) bool {
+		return key.WithheldAt != 0 && (!r.SeesWithheld || key.WithheldAt != s.ForkDepth())
+	}
+	isHidden := func(key wal.LFSKey) bool { return isWithheld(key) || (isOthers(key) && key.Private.Unconfirmed) }
+	found, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, oids, isHidden)
 	if err != nil {
 		return nil, err
 	}
 	objects := sync.OnceValue(func() *pack.Set { return stored(ctx) })
 	var unseen []string
 	for oid, key := range found {
-		if !isOthers(key) {
+		if !isOthers(key) || key.WithheldAt != 0 { // The withheld pack has its pointer.
 			continue
 		}
 		if _, pointed, err := objects().Find(git.LFSPointerID(s.ObjectHash, oid, key.Private.Size)); err != nil {
@@ -79,7 +84,9 @@ func (s *Snapshot) findLFS(
 	if len(unseen) == 0 {
 		return found, nil
 	}
-	earlier, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, unseen, isOthers)
+	earlier, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, unseen, func(key wal.LFSKey) bool {
+		return isOthers(key) || isWithheld(key)
+	})
 	unseen = slices.DeleteFunc(unseen, func(oid string) bool { return earlier[oid].OID != "" })
 	if err == nil && len(unseen) > 0 && !r.Uploads {
 		unseen, err = objects().WithoutOddPointer(unseen)

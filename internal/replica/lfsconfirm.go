@@ -20,15 +20,16 @@ const (
 	maxPusherEvents = 100_000
 )
 
-// ConfirmLFS returns the entries that confirm a subject's uploads of some objects. See [wal.PrivateLFS].
-func (s *Snapshot) ConfirmLFS(ctx context.Context, by wal.Uploader, oids []string) (entries []wal.Entry, _ error) {
-	found, err := s.FindLFS(ctx, LFSReader{By: by, Uploads: true}, oids)
+// ConfirmLFS returns the entries that confirm a subject's uploads of some objects: see [wal.PrivateLFS]. They also bring back those that are withheld, if it sees them.
+func (s *Snapshot) ConfirmLFS(ctx context.Context, by LFSReader, oids []string) (entries []wal.Entry, _ error) {
+	by.Uploads = true
+	found, err := s.FindLFS(ctx, by, oids)
 	if err != nil {
 		return nil, err
 	}
 	var keys []wal.LFSKey
 	for _, key := range found {
-		if key.Private.Unconfirmed {
+		if key != key.Confirmed() {
 			keys = append(keys, key.Confirmed())
 		}
 	}

@@ -29,7 +29,6 @@ A purge searches the pack with the others, and writes it anew before it collects
 
 - A full collection of a repository that has dropped values marks three times, where it marked once. The pack is written whole whenever it changes, so that grows with all that mirrors have dropped, until it is forgotten.
 - Each other collection reads the pack's commits and trees.
-- An undeleted repository serves the values to its readers until its first collection.
-- An LFS object is not withheld. A reader needs its SHA-256, which only the withheld pointer has.
+- An undelete and the LFS objects each needed [a stored field more](../bugs/fixed/dropped-values-are-not-all-withheld.md).
 
 On this project's own history, of 35,000 objects and 18 MiB, on a busy machine, the collection that withheld half of it took 2.5 s, and the next 0.23 s. One with no dropped values took 0.17 s.

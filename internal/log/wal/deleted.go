@@ -63,7 +63,7 @@ func (m *Manifest) TablesOf(deleted Position) []bucket.Link {
 }
 
 // keepDeleted makes the repository recoverable as it is now.
-func (s *State) keepDeleted(e *Entry) {
+func (s *State) keepDeleted(e *Entry, withholdsLast bool) {
 	lineage := s.Lineage()
 	lineage[0].Undeleted = true
 	var firstEvent Position
@@ -84,6 +84,7 @@ func (s *State) keepDeleted(e *Entry) {
 			Submodules:     s.Submodules,
 			ObjectHash:     s.ObjectHash,
 			OpenHash:       s.OpenHash,
+			WithholdsLast:  withholdsLast,
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

@@ -63,10 +63,20 @@ type Fork struct {
 	OpenHash   bool     `cbor:"711,keyasint,omitempty"`
 	// Leftovers, from format 10 on, is for an undelete.
 	Leftovers Leftovers `cbor:"1200,keyasint,omitzero"`
+	// WithholdsLast, from format 10 on, is for an undelete. The last of Packs becomes [Facts.Withheld].
+	WithholdsLast bool `cbor:"1313,keyasint,omitempty"`
+}
+
+// listed counts the packs that become the list.
+func (f *Fork) listed() int {
+	if f.WithholdsLast {
+		return len(f.Packs) - 1
+	}
+	return len(f.Packs)
 }
 
 func (f *Fork) valid() bool {
-	return len(f.Ancestors) > 0 && refs.ValidChanges(f.Changes) && !slices.ContainsFunc(f.Packs, func(p *Pack) bool { return !p.valid() }) &&
+	return len(f.Ancestors) > 0 && f.listed() >= 0 && refs.ValidChanges(f.Changes) && !slices.ContainsFunc(f.Packs, func(p *Pack) bool { return !p.valid() }) &&
 		!slices.ContainsFunc(slices.Concat(f.Tables, f.Past.Links()), func(l bucket.Link) bool { return !l.Valid() }) &&
 		!slices.ContainsFunc(f.Derived, func(d Derived) bool { return !d.valid() || d.Packs > len(f.Packs) })
 }
@@ -97,7 +107,10 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.ObjectHash, s.OpenHash = f.ObjectHash, f.OpenHash
 	s.RefStats.BranchesAndTags = f.BranchesAndTags
 	s.Log.Forked = s.Position
-	s.Packs, s.Tables, s.RefStats.Count = slices.Clip(f.Packs), f.Tables, f.RefCount
+	s.Packs, s.Tables, s.RefStats.Count = slices.Clip(f.Packs[:f.listed()]), f.Tables, f.RefCount
+	if f.WithholdsLast {
+		s.Withheld = f.Packs[f.listed()]
+	}
 	s.Refs.SetChanges(f.Changes, uint64(s.Position))
 	s.Descent.Pins = f.Pins
 	s.Descent.LifetimeSeconds = f.LifetimeSeconds

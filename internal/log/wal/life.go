@@ -61,8 +61,7 @@ func (d *Delete) apply(s *State, e *Entry) (Verdict, error) {
 	if d.Exclusive && s.Position != e.Since+1 {
 		return verdict(Stale)
 	}
-	s.listWithheld()
-	s.keepDeleted(e)
+	s.keepDeleted(e, s.listWithheld())
 	s.changeMirror(e, nil)
 	s.Life, s.Log.Deleted = Deleted, s.Position
 	s.record(e, Event{Kind: EventDelete})

@@ -54,7 +54,7 @@ func (s *State) parts(m *Manifest) map[Position]Part {
 		parts[d.Position] = d.Fork.Part()
 	}
 	if s.Life == Alive {
-		parts[Living] = Part{Packs: s.Packs, Tables: s.firstTables(m), Past: s.Past, Lineage: s.Lineage()}
+		parts[Living] = Part{Packs: s.PacksWithWithheld(), Tables: s.firstTables(m), Past: s.Past, Lineage: s.Lineage()}
 	}
 	return parts
 }

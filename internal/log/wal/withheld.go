@@ -41,5 +41,26 @@ func (f *Facts) PacksWithWithheld() []*Pack {
 	return append(slices.Clip(f.Packs), f.Withheld)
 }
 
-// listWithheld is for a deletion. Only administrators read a deleted repository, and an undelete takes only the list.
-func (s *State) listWithheld() { s.Packs, s.Withheld = s.PacksWithWithheld(), nil }
+// listWithheld is for a deletion, and reports whether there was such a pack. Only administrators read a deleted repository.
+func (s *State) listWithheld() (had bool) {
+	had = s.Withheld != nil
+	s.Packs, s.Withheld = s.PacksWithWithheld(), nil
+	return had
+}
+
+// An LFS object to which only that pack points is withheld too, by a mark on its key in the catalog. A fork takes the catalog, and must
+// not show the object to its own administrators. So the mark is the depth of the repository that made it, which an undelete keeps.
+
+// A ForkDepth is 1 for a repository that is no fork, and otherwise one more than its parent's.
+type ForkDepth uint32
+
+// ForkDepth returns the repository's.
+func (f *Facts) ForkDepth() ForkDepth {
+	depth := ForkDepth(1)
+	for _, a := range f.Descent.Ancestors {
+		if !a.Undeleted {
+			depth++
+		}
+	}
+	return depth
+}

@@ -64,7 +64,7 @@ func findObjects(r *Repository, pointers ...*pointer) error {
 		for i, p := range some {
 			oids[i] = p.oid
 		}
-		keys, err := r.Now.FindLFS(r.ctx, replica.LFSReader{}, oids)
+		keys, err := r.Now.FindLFS(r.ctx, replica.LFSReader{SeesWithheld: r.readsWithheld}, oids)
 		if err != nil {
 			return err
 		}

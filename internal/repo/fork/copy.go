@@ -49,9 +49,24 @@ func (c copier) replacePacks(ctx context.Context, snap *replica.Snapshot) error 
 		}
 	}
 	if condemned := c.state.Condemned(); c.lacksPack(condemned) {
-		return c.replace(ctx, snap, condemned) // They can only be replaced all at once.
+		if err := c.replace(ctx, snap, condemned); err != nil { // They can only be replaced all at once.
+			return err
+		}
 	}
-	return nil
+	return c.replaceWithheld(ctx)
+}
+
+// replaceWithheld is for the withheld pack that an undelete has brought.
+func (c copier) replaceWithheld(ctx context.Context) error {
+	p := c.state.Withheld
+	if p == nil || !c.lacks(p.Link.Key) {
+		return nil
+	}
+	copied, err := c.copyPack(ctx, p, c.stored(ctx, p.Link))
+	if err != nil {
+		return err
+	}
+	return c.Propose(ctx, c.state, wal.Entry{Withhold: &wal.Withhold{Pack: copied, Forgotten: c.state.Dropped.Forgotten}})
 }
 
 // replace puts a copy in the place of each of some packs.

@@ -22,11 +22,17 @@ type LFSObject struct {
 	Lost bool
 }
 
-// LFSObjects returns those of a lineage, in order of oid.
-func (j *Job) LFSObjects(ctx context.Context, lineage []wal.Ancestor) ([]LFSObject, error) {
+// LFSKeys returns those of a lineage, in order of oid.
+func (j *Job) LFSKeys(ctx context.Context, lineage []wal.Ancestor) ([]wal.LFSKey, error) {
 	keys, err := catalog.All(ctx, j.Bucket, lineage)
+	return keys, j.unlessReplaced(ctx, err)
+}
+
+// LFSObjects returns the objects of those keys.
+func (j *Job) LFSObjects(ctx context.Context, lineage []wal.Ancestor) ([]LFSObject, error) {
+	keys, err := j.LFSKeys(ctx, lineage)
 	if err != nil {
-		return nil, j.unlessReplaced(ctx, err)
+		return nil, err
 	}
 	return StatLFS(ctx, j.Bucket, keys)
 }
@@ -160,7 +166,7 @@ func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wa
 	for i := 0; i < len(objects) && err == nil; i++ {
 		if object := objects[i]; !object.Lost && slices.Contains(unpinned, object.LFSPrefix()) {
 			keys[i] = unstampedLFSKey(s, object.OID)
-			keys[i].Private = object.Private
+			keys[i].Private, keys[i].WithheldAt = object.Private, object.WithheldAt
 			// A hidden key is told by its folder and its stamp, which a copy cannot keep.
 			if by, format := lineage[0].LFS.OnlyReaderOf(object.LFSKey), j.Replica.Format(); by != (wal.Uploader{}) && format >= wal.Format9 {
 				keys[i].Private = wal.PrivateLFS{Uploader: by, Size: object.Size, Unconfirmed: format >= wal.Format10}

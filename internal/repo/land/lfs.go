@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -14,13 +15,14 @@ import (
 // the result of the merge, whose .gitattributes may be the branch's.
 func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error {
 	a := push.Addition{Actor: r.Grant.Subject, Origins: []git.ID{r.Source}, FromAnother: r.From != nil}
+	a.Administers = r.Grant.Access >= auth.Admin && r.Grant.CoversAllRefs()
 	if err := describeAddition(&a, newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, k.added), k.objects, k.tip.id); err != nil {
 		return err
 	}
 	oids := slices.Collect(maps.Values(a.Pointers))
 	err := a.RequireLFS(ctx, t, k.snapshot, r.Options)
-	if err == nil && !r.DryRun && k.snapshot.MayHavePrivateLFS() {
-		err = push.ConfirmLFS(ctx, t, k.snapshot.Position, a.Actor, oids)
+	if err == nil && !r.DryRun && a.MayConfirmLFS(k.snapshot) {
+		err = a.ConfirmLFS(ctx, t, k.snapshot.Position, oids)
 	}
 	return asUnlandable(err)
 }

@@ -186,7 +186,7 @@ func (c collector) drop(ctx context.Context, snap *replica.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	list, condemned := c.listToMark(files, snap.LFS, snap.Log.Banned), make([]bool, len(files))
+	list, condemned := c.listToCollect(ctx, files, snap), make([]bool, len(files))
 	for n, p := range snap.Packs {
 		condemned[n] = p.Condemned
 	}

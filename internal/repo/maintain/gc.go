@@ -200,6 +200,7 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.report.HeldBack = append(c.report.HeldBack, c.unwithheld(c.withholdLFS(ctx))...)
 	if err := c.tidy(ctx); err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (c collector) roots(ctx context.Context, snap *replica.Snapshot, source *pa
 // be private, it keeps all, since only a pointer shows its object to others. Otherwise it keeps those from whose id a purge could not tell the object.
 func (c collector) listToMark(files []*pack.File, lfs wal.Catalog, bans wal.Bans) prune.List {
 	list := c.listOf(files)
-	if len(lfs.Tables)+len(lfs.Recent) > 0 || lfs.Partial {
+	if hasLFS(lfs) {
 		list.KeepsPointer = func(blob git.ID, oid string, size int64) bool {
 			_, isBanned := slices.BinarySearchFunc(bans.Objects, blob, git.ID.Compare)
 			return !isBanned && (lfs.HasPrivate || !slices.Contains(git.LFSPointerIDs(oid, size), blob))
@@ -47,6 +47,8 @@ func (c collector) listToMark(files []*pack.File, lfs wal.Catalog, bans wal.Bans
 	}
 	return list
 }
+
+func hasLFS(c wal.Catalog) bool { return len(c.Tables)+len(c.Recent) > 0 || c.Partial }
 
 // retainedValues is [history.Roots] and what a mirror has dropped, without the old values that a ban has given up.
 // A present value is a root whatever it reaches, so no ban can break a ref.

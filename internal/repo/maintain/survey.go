@@ -35,7 +35,7 @@ func (c collector) survey(ctx context.Context, snap *replica.Snapshot, first int
 	if err != nil {
 		return nil, err
 	}
-	v := &survey{snap: snap, list: c.listToMark(files, snap.LFS, snap.Log.Banned), horizon: horizon}
+	v := &survey{snap: snap, list: c.listToCollect(ctx, files, snap), horizon: horizon}
 	mark := func(first int, tip git.ID) (err error) {
 		v.first = first
 		c.Progressf("Marking in %d packs of %d bytes", len(files)-first, sum(sizes(snap.Packs[first:])))

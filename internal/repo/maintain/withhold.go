@@ -22,9 +22,13 @@ import (
 
 // withholdExpired never fails a collection, since without it the dropped values only stay where they are.
 func (c collector) withholdExpired(ctx context.Context) (heldBack []string) {
-	err := c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+	return c.unwithheld(c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		return c.withhold(ctx, snap, c.horizon(snap.State))
-	})
+	}))
+}
+
+// unwithheld reports a failure to withhold, if there was one.
+func (c collector) unwithheld(err error) (heldBack []string) {
 	if err == nil {
 		return nil
 	}
@@ -47,7 +51,7 @@ func (c collector) withhold(ctx context.Context, snap *replica.Snapshot, horizon
 		return nil
 	case snap.Collecting():
 		return cmp.Or(c.drop(ctx, snap), errOvertaken)
-	case !hasDropped:
+	case !hasDropped && !hasLFS(snap.LFS):
 		return c.logWithheld(ctx, snap.State, nil)
 	}
 	source, chosen, err := c.onlyDropped(ctx, snap, horizon)
@@ -82,6 +86,7 @@ func (c collector) onlyDropped(ctx context.Context, snap *replica.Snapshot, hori
 	sealed := wal.LastSealed(snap.State.Segments())
 	mark := func(files []*pack.File, dropped iter.Seq2[git.ID, error]) (*prune.Survey, *pack.Set, error) {
 		list := c.listToMark(files, snap.LFS, snap.Log.Banned)
+		list.KeepsPointer = oddlyWithheld(list.KeepsPointer, files[len(snap.Packs):])
 		roots := c.retainedValues(ctx, snap.State, list.Source, files[sealed.End:], horizon, dropped)
 		v, err := prune.NewSurvey(ctx, list, sealed.End, sealed.Tip, roots)
 		return v, list.Source, err

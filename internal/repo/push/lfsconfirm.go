@@ -12,9 +12,14 @@ import (
 	"kedge.dev/kedge/internal/replica"
 )
 
-// ConfirmLFS logs that an actor's uploads of some objects were meant for the repository: see [wal.PrivateLFS]. It comes
+// MayConfirmLFS reports whether [Addition.ConfirmLFS] can have anything to do, since a snapshot.
+func (a *Addition) MayConfirmLFS(s *replica.Snapshot) bool {
+	return s.MayHavePrivateLFS() || (a.Administers && s.Dropped.From != 0)
+}
+
+// ConfirmLFS logs that the actor's uploads of some objects were meant for the repository: see [replica.Snapshot.ConfirmLFS]. It comes
 // before the change that points to them, which must be known to be for the repository that had the name at a position.
-func ConfirmLFS(ctx context.Context, t Target, since wal.Position, actor string, oids []string) error {
+func (a *Addition) ConfirmLFS(ctx context.Context, t Target, since wal.Position, oids []string) error {
 	if len(oids) == 0 {
 		return nil
 	}
@@ -23,10 +28,10 @@ func ConfirmLFS(ctx context.Context, t Target, since wal.Position, actor string,
 		if s.Log.Deleted > since {
 			return ErrDeleted
 		}
-		entries, err := s.ConfirmLFS(ctx, wal.UploaderOf(actor), oids)
+		entries, err := s.ConfirmLFS(ctx, a.reader(), oids)
 		for i := 0; i < len(entries) && err == nil; i++ {
 			var verdict wal.Verdict
-			entries[i].Actor, entries[i].Since = actor, s.Position
+			entries[i].Actor, entries[i].Since = a.Actor, s.Position
 			if verdict, err = t.Submit(ctx, propose.Submission{Base: s.State, Entry: entries[i]}); err == nil && verdict.Code != wal.Accepted {
 				err = replica.ErrOvertaken
 			}
@@ -38,9 +43,10 @@ func ConfirmLFS(ctx context.Context, t Target, since wal.Position, actor string,
 	})
 }
 
-// confirmReceivedLFS is [ConfirmLFS] for the pointers in a pack that has been checked against a snapshot.
-func confirmReceivedLFS(ctx context.Context, t Target, s *replica.Snapshot, since wal.Position, actor string, r *ingest.Result) error {
-	if r.File == nil || !r.HasLFSPointers || !s.MayHavePrivateLFS() {
+// confirmReceivedLFS is [Addition.ConfirmLFS] for the pointers in a pack that has been checked against a snapshot.
+func (a *Addition) confirmReceivedLFS(ctx context.Context, t Target, s *replica.Snapshot, since wal.Position, r *ingest.Result) error {
+	mayHavePointers := r.HasLFSPointers || (a.Administers && s.Withheld != nil) // Those that were copied from that pack do not count.
+	if r.File == nil || !mayHavePointers || !a.MayConfirmLFS(s) {
 		return nil
 	}
 	defer cost.Of(ctx).Release(lfsPurpose)
@@ -52,5 +58,5 @@ func confirmReceivedLFS(ctx context.Context, t Target, s *replica.Snapshot, sinc
 	if err != nil {
 		return err
 	}
-	return ConfirmLFS(ctx, t, since, actor, oids)
+	return a.ConfirmLFS(ctx, t, since, oids)
 }

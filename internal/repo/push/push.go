@@ -114,12 +114,13 @@ func Do(ctx context.Context, c Target, r Request) (position wal.Position, err er
 		return 0, err
 	}
 	defer p.close()
-	if p.Stack == nil && p.Queue == nil { // Each landing has confirmed its own.
-		if err := confirmReceivedLFS(ctx, c, p.snapshot, p.Since, p.Actor, p.result); err != nil {
-			return 0, err
-		}
-	}
 	err = p.whileStale(ctx, func() (err error) {
+		if p.Stack == nil && p.Queue == nil { // Each landing has confirmed its own. Before a later attempt, a collection may have withheld some.
+			by := Addition{Actor: p.Actor, Administers: p.Rights == wal.MayChangeDefault}
+			if err := by.confirmReceivedLFS(ctx, c, p.snapshot, p.Since, p.result); err != nil {
+				return err
+			}
+		}
 		position, err = p.log(ctx)
 		return err
 	})

@@ -192,7 +192,8 @@ func (r *restorer) receive(ctx context.Context) error {
 		return err
 	}
 	r.describeSubmodules(ctx, s)
-	return confirmReceivedLFS(ctx, r.target, s, r.Since, r.Actor, r.result)
+	by := Addition{Actor: r.Actor, Administers: true}
+	return by.confirmReceivedLFS(ctx, r.target, s, r.Since, r.result)
 }
 
 // checkWanted refuses the restore for what has happened since it was asked for.

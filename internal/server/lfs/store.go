@@ -94,6 +94,7 @@ func (x *exchange) snapshot(ctx context.Context) (*replica.Snapshot, error) {
 
 func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...string) (map[string]wal.LFSKey, error) {
 	reader := replica.LFSReader{By: x.claimant(s), Uploads: x.uploading, SeesDeleted: !x.uploading && x.caller.Require(auth.Admin) == nil}
+	reader.SeesWithheld = !x.uploading && x.caller.MayReadWithheld()
 	return s.FindLFS(ctx, reader, validOIDs(oids))
 }
 

@@ -1,0 +1,122 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/pack"
+	"kedge.dev/kedge/internal/git/prune"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// An LFS object is withheld once a collection has left its pointers only in the withheld pack. See [wal.LFSKey.WithheldAt].
+
+type pointerRule = func(blob git.ID, oid string, size int64) bool
+
+// listToCollect is listToMark for a repository's present packs. They need not keep a pointer that is withheld.
+func (c collector) listToCollect(ctx context.Context, files []*pack.File, snap *replica.Snapshot) prune.List {
+	list := c.listToMark(files, snap.LFS, snap.Log.Banned)
+	if keeps, withheld := list.KeepsPointer, snap.WithheldFile(); keeps != nil && withheld != nil && withheld.Open(ctx) == nil {
+		list.KeepsPointer = func(blob git.ID, oid string, size int64) bool {
+			_, isWithheld, _ := withheld.Find(blob) // In doubt it stays.
+			return !isWithheld && keeps(blob, oid, size)
+		}
+	}
+	return list
+}
+
+// oddlyWithheld narrows a rule to the pointers of a withheld pack, if there is one, from whose ids a purge could not tell their objects.
+// They stay there when their values are forgotten.
+func oddlyWithheld(keeps pointerRule, withheld []*pack.File) pointerRule {
+	if keeps == nil || len(withheld) == 0 {
+		return nil
+	}
+	return func(blob git.ID, oid string, size int64) bool {
+		_, isWithheld, err := withheld[0].Find(blob)
+		return (isWithheld || err != nil) && keeps(blob, oid, size) && !slices.Contains(git.LFSPointerIDs(oid, size), blob)
+	}
+}
+
+// withholdLFS marks those objects. A push that was checked before that may bring a pointer to one. So it then
+// closes the generation, which has any later push checked again, and takes the mark from what the earlier ones have pointed to.
+func (c collector) withholdLFS(ctx context.Context) error {
+	marked := map[string]bool{}
+	err := c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Withheld == nil || !hasLFS(snap.LFS) {
+			return nil
+		}
+		oids, err := c.withheldOIDs(ctx, snap)
+		if err == nil {
+			err = c.strikeListed(ctx, snap, oids)
+		}
+		if err != nil {
+			return err
+		}
+		maps.Copy(marked, oids) // An attempt that fails may have been logged.
+		return c.markLFS(ctx, snap, oids, 0, snap.ForkDepth())
+	})
+	if len(marked) == 0 {
+		return err
+	}
+	if err := c.LogEntry(ctx, jobs.TaskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{}} }); err != nil {
+		return err
+	}
+	errBack := c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		unlisted, listed := maps.Clone(marked), maps.Clone(marked)
+		if err := c.strikeListed(ctx, snap, unlisted); err != nil || snap.Life != wal.Alive {
+			return err
+		}
+		maps.DeleteFunc(listed, func(oid string, _ bool) bool { return unlisted[oid] })
+		return c.markLFS(ctx, snap, listed, snap.ForkDepth(), 0)
+	})
+	return errors.Join(err, errBack)
+}
+
+// withheldOIDs returns the objects to which the withheld pack points, and which have a key with no mark.
+func (c collector) withheldOIDs(ctx context.Context, snap *replica.Snapshot) (map[string]bool, error) {
+	file, pointed, oids := snap.WithheldFile(), map[string]bool{}, map[string]bool{}
+	err := file.Open(ctx)
+	if err == nil {
+		err = jobs.EachLFSPointerIn(ctx, c.NewSource([]*pack.File{file}), file, func(oid string) { pointed[oid] = true })
+	}
+	if err != nil || len(pointed) == 0 {
+		return nil, err
+	}
+	keys, err := c.LFSKeys(ctx, snap.Lineage())
+	for _, key := range keys {
+		if pointed[key.OID] && key.WithheldAt == 0 {
+			oids[key.OID] = true
+		}
+	}
+	return oids, err
+}
+
+// strikeListed removes the objects to which a pack of the list points.
+func (c collector) strikeListed(ctx context.Context, snap *replica.Snapshot, oids map[string]bool) error {
+	if len(oids) == 0 {
+		return nil
+	}
+	return c.EachLFSPointer(ctx, snap, snap.Incarnation(), func(oid string) { delete(oids, oid) })
+}
+
+// markLFS changes one mark to another, on the keys of some objects.
+func (c collector) markLFS(ctx context.Context, snap *replica.Snapshot, oids map[string]bool, from, to wal.ForkDepth) error {
+	if len(oids) == 0 {
+		return nil
+	}
+	keys, err := c.LFSKeys(ctx, snap.Lineage())
+	if err != nil {
+		return err
+	}
+	for i, key := range keys {
+		if oids[key.OID] && key.WithheldAt == from {
+			keys[i].WithheldAt = to
+		}
+	}
+	return c.ReplaceLFS(ctx, snap.State, keys)
+}

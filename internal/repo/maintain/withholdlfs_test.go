@@ -1,0 +1,85 @@
+package maintain
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
+)
+
+// dropLFS has a mirror drop the only branch that points to the object "logo", and lets the window pass.
+func (s *server) dropLFS() (main git.ID, dropped change) {
+	main = s.push("main", git.ID{}, adding(blob(1, 10)))
+	key := s.state().NewLFSKey(oidOf("logo"))
+	must(bucket.Write(s.Context(), s.bucket, key.String(), []byte("logo")))
+	s.log(wal.Entry{AddLFS: &wal.AddLFS{Key: key, Folder: s.state().LFSFolder()}})
+	dropped = adding(object{kind: git.TypeBlob, body: fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize 4\n", key.OID)})
+	s.push("art", git.ID{}, dropped)
+	mirror := &wal.Mirror{Of: "https://old.example.com/app.git", State: wal.MirrorActive}
+	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Mirror: mirror, Revision: s.state().Settings.Revision}}})
+	s.log(wal.Entry{Push: &wal.Push{
+		Updates: []wal.Update{{Name: "refs/heads/art", Old: dropped.id}}, Options: []string{mirror.Option()}, Rights: wal.MayChangeDefault,
+	}})
+	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision}}})
+	s.outliveRetention()
+	return main, dropped
+}
+
+func (s *server) showsLogo() (shown bool) {
+	s.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+		shown = len(must(snap.FindLFS(s.Context(), replica.LFSReader{}, []string{oidOf("logo")}))) > 0
+	})
+	return shown
+}
+
+func TestPushWhileAnLFSObjectIsBeingWithheldKeepsIt(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			_, dropped := s.dropLFS()
+			writesTable := func(call buckettest.Call) bool {
+				return isWrite(call) && strings.HasSuffix(call.Key, string(wal.KindLFSTable))
+			}
+			reached := s.pauseAt(0, writesTable, func() {
+				if pushes {
+					w.start().push("back", git.ID{}, dropped)
+				}
+			})
+			s.gc()
+			if !reached() || s.showsLogo() != pushes {
+				t.Errorf("a table was written: %t, and the object is shown: %t; want that only with the push (%t)", reached(), s.showsLogo(), pushes)
+			}
+		})
+	}
+}
+
+func TestWithheldPackOutlastsTheNameThatItWasUndeletedFrom(t *testing.T) {
+	for _, losesPin := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			main, _ := s.dropLFS()
+			s.gc()
+			s.deleteRepository()
+			must(0, s.undelete(s.state().Log.Deleted, child))
+			if losesPin {
+				s.loseLFS(append(w.keysUnder(testRepo.DataPrefix()+"pins/"), testRepo.IndexKey())...)
+				w.start().on(child).push("main", main, adding(blob(2, 10), main))
+			} else {
+				w.outliveDeletion()
+				s.gc()
+				s.closeAndSweep()
+			}
+			back := w.start().on(child)
+			must(back.Verify(w.Context(), child, nil))
+			if p := back.state().Withheld; p == nil || (wal.OwnerOf(p.Link.Key) == child) != losesPin || back.showsLogo() {
+				t.Errorf("the withheld pack is %+v, and its object is shown: %t; want a copy only if the pin was lost (%t)", p, back.showsLogo(), losesPin)
+			}
+		})
+	}
+}
