@@ -195,7 +195,7 @@
 
 #### Wrong answer
 
-1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md)
+1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
 1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
 
 #### Security

@@ -146,6 +146,20 @@ func (g *Grant) IsMeantFor(v View) bool {
 	return g != nil && (g.Shown().Prefix == v.Prefix || g.prefixesContain(View{Prefix: v.Prefix}))
 }
 
+// OwnViews returns the refs that the grant was made for: its view, and each of its prefixes. It may be nil.
+func (g *Grant) OwnViews() (views []View) {
+	if g == nil {
+		return nil
+	}
+	for _, prefix := range g.RefPrefixes {
+		views = append(views, writable(prefix))
+	}
+	if shown := g.Shown(); !shown.IsZero() {
+		views = append(views, shown)
+	}
+	return views
+}
+
 // OnlyWrites is the reason for refusing a ref that the grant's prefixes do not cover.
 func (g *Grant) OnlyWrites() string {
 	return "the token may only write refs that start with " + strings.Join(g.RefPrefixes, " or ") +

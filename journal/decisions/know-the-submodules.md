@@ -24,7 +24,7 @@ The default branch is still read when a view is listed, which is exact whatever 
 - **An ordinary repository pays nothing.** The check of a pack already reads each `.gitmodules` that comes in. Until one has a relative URL, no push looks at its tips, and no listing reads the default branch's tree, as each through a view did before. After that a push reads its tip's root tree, which is as a rule in its own pack.
 - **The bounds** are 128 names of a branch, 512 of a repository, and 8 branches of a name. When there are too many names, the writer who has brought most loses one. A name that had more than 8 branches stays until the next scan.
 - **Upkeep scans all branches** of an older repository at its first round at level 9, and with a collection if a push could not read its tips, or a name has outlasted its known branches. Until then a repository of up to 1,024 refs is scanned by the request, and a larger one is checked against its default branch and what is recorded.
-- **No agent can block another.** Another branch's name never refuses a push or an LFS upload, a view that has refs, or a token that has that view or a prefix which covers it.
+- **No agent can block another.** Another branch's name never refuses a push or an LFS upload, a view that has refs, or a token that has that view or a prefix which covers it. [Only the token's own branches](../bugs/open/submodule-gets-its-parent.md) refuse a view that has refs.
 
 ## A wrong guess
 

@@ -104,6 +104,21 @@ func TestSubmoduleThatOnlyABranchHasIsNotItsParent(t *testing.T) {
 	}
 }
 
+func TestSubmoduleOfTheTokensOwnBranchIsNotItsParent(t *testing.T) {
+	c := start(t, config{})
+	parent := withBareSubmodule(t, c, "agent/42/x")
+	r := c.Clone(t, parent)
+	r.Git("push", parent, "main:agent/lib/x", "main:agent/7/x")
+	for _, own := range []auth.Grant{{RefPrefixes: []string{"refs/for/main", "refs/heads/agent/42/"}}, {RefPrefixes: []string{"refs/heads/agent/42/x"}}, {View: "agent/42"}} {
+		own.Access = auth.Write
+		clone := c.Clone(t, "-b", "agent/42/x", testcluster.WithToken(parent+"/only/agent/42", c.Mint(own)))
+		clone.Fails(couldBeASubmodule, "submodule", "update", "--init", "--remote")
+	}
+	for _, prefix := range []string{"refs/heads/agent/7/", "refs/heads/agent/lib/", "refs/heads/agent/"} {
+		r.Git("ls-remote", testcluster.WithToken(parent+"/only/agent/lib", c.Mint(auth.Grant{Access: auth.Write, RefPrefixes: []string{prefix}})))
+	}
+}
+
 const couldBeASubmodule = "could be a view, or the submodule"
 
 func gitmodules(names ...string) (text string) {

@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,8 @@ const maxUnrecordedRefs = 1024
 // app.git/only/agent/42 it looks for ../lib at app.git/only/agent/lib, and would get the parent.
 //
 // Any writer can give a branch a submodule that is named like another's view. So only the default branch's
-// can refuse a request that is part of a push, a view that has refs, or one that the token was made for.
+// can refuse a request that is part of a push, a view that has refs, or one that the token was made for. A view that has refs
+// is also refused for a submodule on one of the token's own branches.
 func CheckView(ctx context.Context, caller *access.Caller, s *replica.Snapshot, view string, pushing bool) error {
 	view = "/" + strings.TrimSuffix(view, ".git") // Git LFS adds that.
 	if s.Life != wal.Alive || s.Submodules.Never || strings.HasSuffix(view, "/") || strings.HasSuffix(view, "*") {
@@ -53,17 +55,60 @@ func CheckView(ctx context.Context, caller *access.Caller, s *replica.Snapshot, 
 	if exists {
 		names, err = (&submodule.Reader{Objects: r.Objects()}).Names(tip.ID)
 	}
-	if err != nil {
+	if err := cmp.Or(err, checkEnd(view, names)); err != nil {
 		return err
-	}
-	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(view, name) }); i >= 0 {
-		return couldBeSubmodule(names[i])
 	}
 	shown := auth.ParseView(view[1:])
 	if pushing || caller.Grant.IsMeantFor(shown) {
 		return nil
 	}
+	if name, _ := recordedEnd(s.Submodules, view); name != "" {
+		if err := checkOwnBranches(r, s, caller.Grant.OwnViews(), view); err != nil {
+			return err
+		}
+	}
 	return checkOtherBranches(ctx, s, view, shown)
+}
+
+// maxOwnRefs bounds the refs that checkOwnBranches looks at.
+const maxOwnRefs = 256
+
+func checkOwnBranches(r *Repository, s *replica.Snapshot, own []auth.View, view string) error {
+	reader, left := submodule.Reader{Objects: r.Objects(), Limit: wal.MaxBranchSubmodules}, maxOwnRefs
+	check := func(name string, tip git.ID) error {
+		if !strings.HasPrefix(name, "refs/heads/") {
+			return nil
+		}
+		names, err := reader.Names(tip)
+		return cmp.Or(err, checkEnd(view, names))
+	}
+	for _, v := range own {
+		ref, exists, err := s.Refs.Get(v.Name)
+		if exists {
+			err = check(ref.Name, ref.ID)
+		}
+		if err != nil {
+			return err
+		}
+		for ref, err := range s.Refs.Scan(v.Prefix, "") {
+			left--
+			if err != nil || left < 0 {
+				return err
+			}
+			if err := check(ref.Name, ref.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkEnd refuses a view that ends in one of some names.
+func checkEnd(view string, names []string) error {
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(view, name) }); i >= 0 {
+		return couldBeSubmodule(names[i])
+	}
+	return nil
 }
 
 func checkOtherBranches(ctx context.Context, s *replica.Snapshot, view string, shown auth.View) error {
