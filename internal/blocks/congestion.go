@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"kedge.dev/kedge/internal/base/trial"
 )
 
 // Bulk that is on its way waits in the queues of links, ahead of the log and of what requests need. A large zone's
@@ -34,12 +32,11 @@ func (c *congestion) present() int {
 		c.halvings = max(c.halvings, startHalvings)
 	}
 	c.active = time.Now()
-	return max(c.halvings, trial.Int("halvings", 0))
+	return c.halvings
 }
 
-// note is told of a read that has ended, and the time in which it would have been prompt. Unless it was awaited,
-// the lanes are wide enough: more at once would only bring sooner what nobody needs yet, and fill a queue meanwhile.
-func (c *congestion) note(begun time.Time, prompt time.Duration, awaited bool) {
+// note is told of a read that has ended, and the time in which it would have been prompt.
+func (c *congestion) note(begun time.Time, prompt time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.active = time.Now()
@@ -48,8 +45,6 @@ func (c *congestion) note(begun time.Time, prompt time.Duration, awaited bool) {
 		return
 	case took > 2*prompt:
 		c.halvings = min(c.halvings+1, maxHalvings)
-	case !awaited && c.halvings <= startHalvings && trial.On("ahead"):
-		c.halvings = min(c.halvings+1, startHalvings)
 	case took <= prompt:
 		c.halvings = max(c.halvings-1, 0)
 	default:
