@@ -8,7 +8,7 @@ import (
 
 // When a link is full, all that its connections have on their way beyond its capacity waits in its queue, and a small answer
 // waits behind that. The link may be the clients', and be filled by many servers with one answer each, so link.go cannot see it.
-// So a long answer has only as much on its way as its client has lately taken in a round trip and a little more. While
+// So a long answer that meets a queue has only as much on its way as its client has lately taken in a round trip and a little more. While
 // there is no queue, that lets it go ever faster. See journal/decisions/windows.md.
 const (
 	// The first unboundBytes of an answer are left to the kernel, so the fetch of a large push overtakes the clones.
@@ -17,17 +17,18 @@ const (
 	windowSlack      = 3 * time.Millisecond
 	leastWindowBytes = 128 << 10
 	leastSegments    = 3
-	// It is fitted once in windowPeriod.
+	// It is fitted once in windowPeriod, until no queue has shown for windowHold. A small buffer costs more wake-ups.
 	windowPeriod = 20 * time.Millisecond
+	windowHold   = time.Second
 	// A client beyond maxNearTrip has a narrower line than the server's, and may need room to mend its losses.
 	maxNearTrip = 10 * time.Millisecond
 )
 
 // A progress is what the kernel knows of a connection.
 type progress struct {
-	acknowledged int64
-	segmentBytes int
-	shortestTrip time.Duration
+	acknowledged       int64
+	segmentBytes       int
+	trip, shortestTrip time.Duration
 }
 
 // A window bounds the bytes that a connection has sent or queued, and that are not yet acknowledged.
@@ -37,12 +38,17 @@ type window struct {
 	// The period began at began, unless that is zero, when so many bytes had been acknowledged.
 	began        time.Duration
 	acknowledged int64
+	// until is when the bound ends, unless a queue shows again.
+	until time.Duration
 }
 
 // next ends a period, and begins another.
 func (w window) next(at time.Duration, p progress) window {
-	next := window{began: at, acknowledged: p.acknowledged}
-	if w.began != 0 && p.shortestTrip <= time.Duration(trial.Int("windownear", int(maxNearTrip/time.Millisecond)))*time.Millisecond {
+	next := window{began: at, acknowledged: p.acknowledged, until: w.until}
+	if p.trip-p.shortestTrip > maxQueueDelay {
+		next.until = at + windowHold
+	}
+	if w.began != 0 && at < next.until && p.shortestTrip <= time.Duration(trial.Int("windownear", int(maxNearTrip/time.Millisecond)))*time.Millisecond {
 		rate := float64(p.acknowledged-w.acknowledged) / (at - w.began).Seconds()
 		lasting := p.shortestTrip*3/2 + time.Duration(trial.Int("windowms", int(windowSlack/time.Millisecond)))*time.Millisecond
 		next.bytes = max(int(rate*lasting.Seconds()), leastWindowBytes, trial.Int("windowsegs", leastSegments)*p.segmentBytes)

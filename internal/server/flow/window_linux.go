@@ -11,7 +11,11 @@ import (
 func (c *Conn) progress() (p progress, known bool) {
 	_ = c.raw.Control(func(socket uintptr) { // Nothing is known of a closed socket.
 		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			p, known = progress{int64(info.Bytes_acked), int(info.Snd_mss), time.Duration(info.Min_rtt) * time.Microsecond}, true
+			p = progress{
+				acknowledged: int64(info.Bytes_acked), segmentBytes: int(info.Snd_mss),
+				trip: time.Duration(info.Rtt) * time.Microsecond, shortestTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+			}
+			known = true
 		}
 	})
 	return p, known

@@ -34,7 +34,7 @@ func TestOnlyALongAnswerHasAWindow(t *testing.T) {
 	if err != nil {
 		t.Skip("this kernel cannot take a size back:", err)
 	}
-	// isBound sends some bytes, and then a few after each of two periods so long that the client seems slow.
+	// isBound sends some bytes, and then a few after each of two periods so long that the client seems slow. It feigns a queue.
 	isBound := func(bytes int) bool {
 		for _, length := range []int{bytes, 1, 1} {
 			if _, err := c.Write(make([]byte, length)); err != nil {
@@ -42,6 +42,7 @@ func TestOnlyALongAnswerHasAWindow(t *testing.T) {
 			}
 			if c.window.began != 0 {
 				c.window.began -= 1000 * windowPeriod
+				c.window.until = now() + forever
 			}
 		}
 		return option(unix.SO_BUF_LOCK) != 0

@@ -35,6 +35,7 @@ func (n narrows) run(answers int, apart, period time.Duration) (wait time.Durati
 		wait, total = trip-n.trip, all/trip.Seconds()
 		for i := range windows {
 			seen[i].acknowledged += int64(flying[i] / trip.Seconds() * windowPeriod.Seconds())
+			seen[i].trip = trip
 			windows[i] = windows[i].next(at, seen[i])
 		}
 	}
@@ -53,7 +54,7 @@ func TestWindowsFillALinkAndKeepItsQueueShort(t *testing.T) {
 
 func TestWindowOfALoneAnswerOpensAtAnyDistance(t *testing.T) {
 	for _, trip := range []time.Duration{50 * time.Microsecond, time.Millisecond, maxNearTrip} {
-		n, w, p := narrows{capacity: 3125e6, trip: trip}, window{began: 1, bytes: leastWindowBytes}, progress{segmentBytes: 1448, shortestTrip: trip}
+		n, w, p := narrows{capacity: 3125e6, trip: trip}, window{began: 1, bytes: leastWindowBytes, until: windowHold}, progress{segmentBytes: 1448, shortestTrip: trip}
 		// It begins at the least, as after a stall.
 		for range 15 {
 			p.acknowledged += int64(min(float64(w.bytes)*5/6/trip.Seconds(), n.capacity) * windowPeriod.Seconds())
@@ -63,7 +64,20 @@ func TestWindowOfALoneAnswerOpensAtAnyDistance(t *testing.T) {
 			t.Errorf("with a round trip of %v the window is %d, and the link takes %g", trip, w.bytes, need)
 		}
 	}
-	if w := (window{began: 1}).next(time.Second, progress{shortestTrip: 2 * maxNearTrip}); w.bytes != 0 {
-		t.Errorf("a far client is held to %d bytes", w.bytes)
+}
+
+func TestWindowIsForANearClientThatHasLatelyMetAQueue(t *testing.T) {
+	calm := progress{trip: 2 * time.Millisecond, shortestTrip: time.Millisecond}
+	queued := progress{trip: 20 * time.Millisecond, shortestTrip: time.Millisecond}
+	far := progress{trip: time.Second, shortestTrip: 2 * maxNearTrip}
+	w := window{began: 1}
+	for i, step := range []struct {
+		progress
+		isBound bool
+	}{{calm, false}, {queued, true}, {calm, true}, {calm, false}, {far, false}} {
+		w = w.next(w.began+windowHold/2, step.progress)
+		if (w.bytes != 0) != step.isBound {
+			t.Errorf("after step %d the window is %d", i, w.bytes)
+		}
 	}
 }
