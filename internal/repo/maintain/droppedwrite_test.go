@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -43,29 +44,30 @@ func sortOf(key string) string {
 	return ""
 }
 
-// dropAtSwap removes the nth key that a server writes for a change, as the next swap of an index is about to land. Its result is that key.
-func (s *server) dropAtSwap(nth int) (dropped func() string) {
+// dropAtSwap removes the nth key of a sort that a server writes, as the next swap of an index is about to land. Keys of different sorts
+// are written in no fixed order. Its result is that key, and the sorts of all that were written.
+func (s *server) dropAtSwap(sort string, nth int) (dropped func() (string, []string)) {
 	var (
 		mu      sync.Mutex
-		written []string
+		written = map[string][]string{}
 		key     string
 	)
 	s.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if call.Op == buckettest.Swap && strings.HasPrefix(call.Key, wal.IndexPrefix) && key == "" && len(written) > nth {
-			key = written[nth]
+		if call.Op == buckettest.Swap && strings.HasPrefix(call.Key, wal.IndexPrefix) && key == "" && len(written[sort]) > nth {
+			key = written[sort][nth]
 			must(0, s.bucket.Delete(ctx, key))
-		} else if (call.Op == buckettest.Put || call.Op == buckettest.Swap) && sortOf(call.Key) != "" && !slices.Contains(written, call.Key) {
-			written = append(written, call.Key)
+		} else if of := sortOf(call.Key); (call.Op == buckettest.Put || call.Op == buckettest.Swap) && of != "" && !slices.Contains(written[of], call.Key) {
+			written[of] = append(written[of], call.Key)
 		}
 		return apply()
 	})
-	return func() string {
+	return func() (string, []string) {
 		s.client.Intercept(nil)
 		mu.Lock()
 		defer mu.Unlock()
-		return key
+		return key, slices.Sorted(maps.Keys(written))
 	}
 }
 
@@ -148,13 +150,13 @@ func TestNoChangeSucceedsWithoutAWriteThatTheStoreDropsBeforeItsSwap(t *testing.
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var met []string
-			for nth, key := 0, "first"; key != ""; nth++ {
+			try := func(sort string, nth int) (key string, sorts []string) {
 				inWorld(t, func(w *world) {
 					c.prepare(w)
 					s := w.startWith(func(_ *server, c *replica.Config) { c.Bucket = fence.New(fence.Config{Bucket: c.Bucket}) }).on(c.repo)
-					dropped := s.dropAtSwap(nth)
+					dropped := s.dropAtSwap(sort, nth)
 					err := c.change(s)
-					if key = dropped(); key != "" {
+					if key, sorts = dropped(); key != "" {
 						met = append(met, sortOf(key))
 						s.checkMendedOrHeld(key, err)
 					} else if err != nil {
@@ -162,6 +164,13 @@ func TestNoChangeSucceedsWithoutAWriteThatTheStoreDropsBeforeItsSwap(t *testing.
 					}
 					time.Sleep(time.Second)
 				})
+				return key, sorts
+			}
+			_, sorts := try("", 0)
+			for _, sort := range sorts {
+				for nth, key := 0, "first"; key != ""; nth++ {
+					key, _ = try(sort, nth)
+				}
 			}
 			if slices.ContainsFunc(c.sorts, func(sort string) bool { return !slices.Contains(met, sort) }) {
 				t.Errorf("only %v were dropped; want %v among them", met, c.sorts)
