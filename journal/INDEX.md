@@ -245,6 +245,7 @@
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
 1. [An overload cuts off pushes that are already logged](bugs/open/overload-cuts-off-logged-pushes.md)
+1. [Under an overload of clones, few finish before their clients give up](bugs/open/overload-of-long-requests-finishes-few.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [When part of the store is full, no push is refused](bugs/open/part-of-the-store-is-full.md)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
@@ -788,6 +789,7 @@
 1. [Slow readers of an earlier position's bundle filled a server's memory](bugs/fixed/bundles-of-many-refs.md)
 1. [Hundreds of large API commits at once were served one at a time](bugs/fixed/burst-of-large-commits.md)
 1. [A mapped file that was cut short ended the process](bugs/fixed/cache-cut.md)
+1. [For minutes after a large import, each sparse checkout read every tree](bugs/fixed/checkouts-after-an-import.md)
 1. [A checkpoint that could not be read was awaited for ever](bugs/fixed/checkpoint-awaited-for-ever.md)
 1. [The copier panicked on a fork of format 4](bugs/fixed/copier-panics-on-a-fork-of-format-4.md)
 1. [While folds failed, pushes were taken until the memory was gone](bugs/fixed/failing-folds-fill-memory.md)

@@ -135,6 +135,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A repository has either hash, and an id knows which](decisions/sha256.md)
 1. [The snapshot pack is read by blocks, and kept in layers](decisions/snapshot-layers.md)
 1. [Depth-1 clones come from a snapshot pack](decisions/snapshot-pack.md)
+1. [A large tree's trees are published before its blobs](decisions/trees-first.md)
 1. [Listing the refs that a push was refused for](decisions/unlisted-refs.md)
 1. [A waiver covers clients, never the server](decisions/waivers.md)
 

@@ -36,16 +36,26 @@ type tipNote struct {
 	// Root reaches all that the file describes.
 	Root  git.ID
 	Count uint32
+	// Blobless is of a snapshot pack. It is stored as the high bit of Count.
+	Blobless bool
 }
 
-func (n tipNote) encode() []byte { return binary.LittleEndian.AppendUint32(n.Root.Bytes(), n.Count) }
+const bloblessBit = 1 << 31
+
+func (n tipNote) encode() []byte {
+	if n.Blobless {
+		n.Count |= bloblessBit
+	}
+	return binary.LittleEndian.AppendUint32(n.Root.Bytes(), n.Count)
+}
 
 func noteOf(d wal.Derived) (n tipNote) {
 	h, ok := git.HashOfSize(len(d.Note) - 4)
 	if !ok {
 		return tipNote{} // A zero root counts as collected.
 	}
-	return tipNote{h.ID(d.Note), binary.LittleEndian.Uint32(d.Note[h.Size():])}
+	count := binary.LittleEndian.Uint32(d.Note[h.Size():])
+	return tipNote{h.ID(d.Note), count &^ bloblessBit, count&bloblessBit != 0}
 }
 
 // Count returns how many objects a layer of the snapshot pack has, or commits a file of filters.
@@ -145,7 +155,7 @@ func (r deriver) updatePathFilters(ctx context.Context) error {
 	}
 	return r.replace(ctx, old[keep:], func(w io.Writer) (wal.Derived, error) {
 		err := paths.Write(ctx, w, objects, commits, files[keep:], paths.Lanes{Count: r.Width(), InParallel: r.InParallel})
-		return wal.Derived{Kind: wal.KindPaths, Note: tipNote{tip.ID, uint32(len(commits))}.encode()}, err
+		return wal.Derived{Kind: wal.KindPaths, Note: tipNote{Root: tip.ID, Count: uint32(len(commits))}.encode()}, err
 	})
 }
 

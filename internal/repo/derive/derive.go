@@ -83,6 +83,14 @@ func IsTooSmall(ctx context.Context, j *jobs.Job) (small bool, err error) {
 // replace puts the file that write makes, and describes, in the place of some of its kind. If it describes none, they are only dropped.
 // So they are if it finds no room, since reads can do without it, and a collection must not fail for that.
 func (r deriver) replace(ctx context.Context, old []wal.Derived, write func(io.Writer) (wal.Derived, error)) error {
+	if replaced, err := r.tryToReplace(ctx, old, write); replaced || err != nil {
+		return err
+	}
+	return r.drop(ctx, old)
+}
+
+// tryToReplace is replace that drops nothing unless it makes a file.
+func (r deriver) tryToReplace(ctx context.Context, old []wal.Derived, write func(io.Writer) (wal.Derived, error)) (replaced bool, _ error) {
 	space := scratch.NewSpace(r.Replica.TempDir(), r.roomBytes())
 	defer space.Close()
 	content := space.Spool()
@@ -94,13 +102,10 @@ func (r deriver) replace(ctx context.Context, old []wal.Derived, write func(io.W
 		r.Log.Info("a derived file is left out, since the cache has no room to make it", "repo", r.Repo, "error", err)
 		made, err = wal.Derived{}, nil
 	}
-	if err != nil {
-		return err
+	if err != nil || made.Kind == "" {
+		return false, err
 	}
-	if made.Kind == "" {
-		return r.drop(ctx, old)
-	}
-	return Publish(ctx, r.Job, r.snap.State, old, made, content)
+	return true, Publish(ctx, r.Job, r.snap.State, old, made, content)
 }
 
 // roomBytes bounds one file, which is whole on the disk before it is uploaded. The rest is for the blocks that it is made from, and for pushes.

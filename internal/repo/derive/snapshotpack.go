@@ -28,6 +28,10 @@ const (
 	layerRatio        = 4
 	layeredShare      = 16
 
+	// TreesFirstObjects is the size above which a tree first gets a blobless snapshot pack.
+	// Until it has one, each sparse or blobless checkout reads all its trees.
+	TreesFirstObjects = 1 << 15
+
 	// maxSnapshotGrowth bounds a tree's bytes before compression, as a multiple of all the
 	// stored ones. A few deltas can stand for terabytes.
 	maxSnapshotGrowth = 32
@@ -39,47 +43,86 @@ const (
 // SnapshotPack brings the snapshot pack nearer to the default branch if that is worthwhile, and drops any trunk.
 // Quiet means that the pushes have stopped, or that gc was asked for.
 func SnapshotPack(ctx context.Context, j *jobs.Job, quiet bool) error {
-	return j.Step(ctx, jobs.TaskSnapshot, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Life != wal.Alive {
-			return nil
-		}
-		r := deriver{Job: j, snap: snap, quiet: quiet}
-		return errors.Join(r.updateSnapshotPack(ctx), r.drop(ctx, snap.DerivedOf(wal.KindTrunk)))
-	})
+	step := func(treesFirst bool) (tookTrees bool, err error) {
+		err = j.Step(ctx, jobs.TaskSnapshot, func(ctx context.Context, snap *replica.Snapshot) (err error) {
+			if snap.Life != wal.Alive {
+				return nil
+			}
+			r := deriver{Job: j, snap: snap, quiet: quiet}
+			tookTrees, err = r.updateSnapshotPack(ctx, treesFirst)
+			return errors.Join(err, r.drop(ctx, snap.DerivedOf(wal.KindTrunk)))
+		})
+		return tookTrees, err
+	}
+	tookTrees, err := step(j.Replica.Format() >= wal.Format10)
+	if tookTrees && err == nil {
+		_, err = step(false)
+	}
+	return err
 }
 
-func (r deriver) updateSnapshotPack(ctx context.Context) error {
+// updateSnapshotPack reports whether it has gone no further than a blobless one, which treesFirst allows.
+func (r deriver) updateSnapshotPack(ctx context.Context, treesFirst bool) (tookTrees bool, _ error) {
 	objects, old := r.snap.Objects(ctx), r.snap.DerivedOf(wal.KindSnapshot)
 	tree, err := defaultTree(r.snap, objects)
 	if err != nil {
-		return err
+		return false, err
 	} else if tree.IsZero() {
-		return r.drop(ctx, old)
+		return false, r.drop(ctx, old)
 	}
+	isBlobless := len(old) > 0 && noteOf(old[0]).Blobless
 	stored := slices.IndexFunc(old, func(d wal.Derived) bool { return isCollected(objects, d) })
 	if stored < 0 {
-		if stored = len(old); stored > 0 && noteOf(old[stored-1]).Root == tree {
-			return nil
+		if stored = len(old); stored > 0 && noteOf(old[stored-1]).Root == tree && !isBlobless {
+			return false, nil
 		}
 	}
 	previous := r.snap.SnapshotPack(ctx)
-	keep, due, err := r.planLayer(ctx, objects, tree, previous.First(min(stored, len(previous.Layers))), old)
+	have, _ := previous.First(min(stored, len(previous.Layers))).Usable()
+	whole := have
+	if isBlobless {
+		whole = packer.Snapshot{}
+	}
+	keep, due, err := r.planLayer(ctx, objects, tree, whole, old)
+	if err == nil && due && keep == 0 && treesFirst {
+		tookTrees, err = r.areTreesDue(ctx, objects, tree, have, old)
+	}
 	if err = cmp.Or(previous.Err(), err); err != nil {
-		return err
+		return false, err
 	}
 	if !due {
-		return r.drop(ctx, old[keep:])
+		return false, r.drop(ctx, old[keep:])
 	}
-	return r.replace(ctx, old[keep:], func(w io.Writer) (wal.Derived, error) {
+	write := func(w io.Writer) (wal.Derived, error) {
 		count, err := packer.WriteLayer(ctx, w, packer.LayerSpec{
-			Objects: forScan(objects), Tree: tree, Previous: previous.Snapshot, Keep: keep, Parallel: r.InParallel,
+			Objects: forScan(objects), Tree: tree, Previous: previous.Snapshot, Keep: keep, Parallel: r.InParallel, Blobless: tookTrees,
 			MaxBytes: maxSnapshotGrowth * r.snap.Bytes(), MaxFileBytes: r.roomBytes(), MaxObjects: r.maxLayerObjects(), Format8: r.isAtLevel8(),
 		})
 		if count == 0 {
 			return wal.Derived{}, err
 		}
-		return wal.Derived{Kind: wal.KindSnapshot, Note: tipNote{tree, uint32(count)}.encode()}, err
-	})
+		return wal.Derived{Kind: wal.KindSnapshot, Note: tipNote{tree, uint32(count), tookTrees}.encode()}, err
+	}
+	if isBlobless && len(have.Layers) > 0 && !tookTrees {
+		_, err = r.tryToReplace(ctx, old, write) // If the blobs find no room, the trees stay.
+		return false, err
+	}
+	return tookTrees, r.replace(ctx, old[keep:], write)
+}
+
+// areTreesDue reports whether a blobless snapshot pack should come before the whole one. It replaces
+// one that has blobs only if that lacks more than it has, as when a large tree has just been imported.
+func (r deriver) areTreesDue(ctx context.Context, objects *pack.Set, tree git.ID, have packer.Snapshot, old []wal.Derived) (bool, error) {
+	count := 0
+	for _, d := range old[:len(have.Layers)] {
+		count += int(Count(d))
+	}
+	allowed := max(TreesFirstObjects, count)
+	if count > 0 && noteOf(old[0]).Blobless {
+		allowed = max(leastLacking, count/lackingShare)
+	}
+	lacking, err := have.Lacking(ctx, objects, tree, allowed)
+	return lacking > allowed, err
 }
 
 func (r deriver) isAtLevel8() bool { return r.Replica.Format() < wal.Format9 }

@@ -83,7 +83,7 @@ func (x *exchange) viewOf(s access.Confirmed) viewedRepo {
 
 func (s viewedRepo) SnapshotPack() packer.Snapshot {
 	p := s.snapshot.SnapshotPack(s.ctx)
-	if len(p.Layers) == 0 {
+	if !p.HasBlobs() {
 		s.snapshot.NoteLongRead()
 	}
 	return p.Snapshot

@@ -8,7 +8,7 @@
   | wait | since then |
   |---|---|
   | 14 depth-1 clones, one in 500, [got no byte in 30 s](../../measurements/full-size.md#the-loop). | Two causes of that symptom were staged: [no room for the snapshot pack](../fixed/shallow-clone-without-room.md), which is fixed, and [a store that throttles](../fixed/blocks-starve-the-log.md). Nothing shows that either was that run's. Beside two full clones, 20 on a cold server with a fifteenth of 1.56 GB all began in 0.3 s. So did 240 [during a `gc` of 6.2 GB](../../measurements/small-cache.md). So did 24 on four overloaded cores, beside a clone with no graph and the upkeep of 2.9 GB. |
-  | At format 9, [one depth-1 clone of 7,328, and 794 sparse checkouts of 6,750 beside 6,000 pushes a second,](../../measurements/full-size-of-format-9.md) took over 30 s. | Not run again. |
+  | At format 9, [one depth-1 clone of 7,328, and 794 sparse checkouts of 6,750 beside 6,000 pushes a second,](../../measurements/full-size-of-format-9.md) took over 30 s. | The checkouts were run again, with every tree, and 6,422 timed out. That was traced: [there was no snapshot pack yet](../fixed/checkouts-after-an-import.md), and [an overload of long requests finishes few](overload-of-long-requests-finishes-few.md). Nothing shows whether the first run lacked one too. The clone was not run again. |
   | A fetch [took 24 s](../../reviews/cheap-forks-and-collection-under-faults.md#failures) on a cache of 1 MB whose packs had been swept. | In one more run of that drill, on four servers, the slowest request took 4 s. |
   | A revocation [took 9.7 s](../../reviews/final-drills.md), and a creation and some fetches 8 s, under mixed faults. | Not staged again. |
   | On Ceph, [43 requests waited over 15 s](../../measurements/ceph.md), and 25 failures were put down to Kedge. | Not run again. |

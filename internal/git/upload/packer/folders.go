@@ -58,7 +58,7 @@ func (j *job) folderPlan() (*listPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return j.filledPlan(j.startsWithSnapshot(commits), f.inside, func(p *listPlan) error {
+	return j.filledPlan(j.startsWithSnapshot(commits), blobless, func(p *listPlan) error {
 		f.listPlan = p
 		return f.fill(commits)
 	})
@@ -103,13 +103,14 @@ func (f *folderPlanner) addFirst(commit *history.Commit) error {
 	}
 	adder := treeAdder{job: f.job, idList: &f.idList, kept: f.kept, limit: maxPlanObjects}
 	defer f.kept.followPaths(f.job, commit.Tree)()
+	f.kept.setFilter(f.inside)
 	err := f.walk(comparison{tree: commit.Tree}, f.folders, func(t git.Type, c comparison, part *cone.Cone) error {
 		switch {
 		case len(f.ids) > maxPlanObjects:
 			return errTooLarge
 		case t == git.TypeTree && part.IsWhole():
 			return adder.addTree(c.tree, f.inside)
-		case t == git.TypeBlob && !f.kept.choose(c.tree):
+		case t == git.TypeBlob && !f.kept.choose(c.tree, t):
 			passes, err := f.passesBlob(c.tree, f.inside)
 			if passes {
 				f.add(c.tree)
@@ -122,9 +123,7 @@ func (f *folderPlanner) addFirst(commit *history.Commit) error {
 		return err
 	}
 	// The other trees come last, since the adder does not look into a tree that is there already.
-	if f.kept != nil {
-		f.kept.filter = blobless
-	}
+	f.kept.setFilter(blobless)
 	return adder.addTree(commit.Tree, blobless)
 }
 

@@ -109,7 +109,7 @@ func (s *selection) learnFrom(number int) []byte {
 		return nil
 	}
 	for it := git.IterTree(l.hash, body); it.Next() && len(children) > 0; {
-		if it.Entry.Mode.Type() == git.TypeCommit {
+		if !l.lists(it.Entry.Mode.Type()) {
 			continue
 		}
 		if s.nearby.add(it.Entry.ID) {

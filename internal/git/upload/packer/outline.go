@@ -112,6 +112,9 @@ func (o *outliner) visitNext() error {
 	isInPart, earlier := next.isInPart || tree.Weight <= maxPartWeight, len(o.pending)
 	var children []int32
 	err = o.eachEntry(tree.ID, func(id git.ID, t git.Type) (err error) {
+		if t == git.TypeBlob && o.Blobless {
+			return nil
+		}
 		number := o.below.number(id)
 		switch {
 		case number >= 0:

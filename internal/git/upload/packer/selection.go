@@ -24,16 +24,38 @@ type selection struct {
 	treeSpans, blobSpans [][]span
 }
 
-// newSelection returns nil if there is no snapshot pack that can be read.
+// newSelection returns nil if there is no snapshot pack that can be read, or it omits what the filter passes.
 func newSelection(from Snapshot, filter Filter) *selection {
 	s := &selection{snapshot: from.open(), filter: filter}
-	if len(s.snapshot) == 0 {
+	if len(s.snapshot) == 0 || s.omitsChosen() {
 		return nil
 	}
 	for _, l := range s.snapshot {
 		s.chosen = append(s.chosen, history.NewBitmap(l.count+1))
 	}
 	return s
+}
+
+// omitsChosen reports whether the filter passes blobs, and the snapshot pack is blobless.
+func (s *selection) omitsChosen() bool { return s.omits(git.TypeBlob) && !s.filter.omits(git.TypeBlob) }
+
+// setFilter applies to the trees that are chosen from now on.
+func (s *selection) setFilter(filter Filter) {
+	if s != nil {
+		s.filter = filter
+	}
+}
+
+// takeUnlisted returns the chosen trees whose blobs expand would miss. The caller must then add their entries.
+func (s *selection) takeUnlisted() (trees []git.ID) {
+	if s == nil || !s.omitsChosen() {
+		return nil
+	}
+	for _, number := range s.unread {
+		trees = append(trees, s.snapshot[0].id(number))
+	}
+	s.unread = s.unread[:0]
+	return trees
 }
 
 func (s *selection) len() (count int) {
@@ -77,7 +99,10 @@ func (s *selection) has(id git.ID) bool {
 }
 
 // choose adds id, and reports whether the snapshot pack has it. What is under it is added by expand.
-func (s *selection) choose(id git.ID) bool {
+func (s *selection) choose(id git.ID, t git.Type) bool {
+	if s == nil || s.omits(t) {
+		return false
+	}
 	number := s.find(id)
 	if number >= 0 {
 		s.chooseNumber(number)

@@ -16,6 +16,8 @@ import (
 //
 // It is a stack of layers. The first has a whole tree, and each later one what those before it lack of a later
 // tree. So no object is in two, and any first few of them are a snapshot pack too. The zero value is none.
+//
+// A blobless one is a single layer with only the trees. It stands in for that of a large tree, which takes minutes to make.
 type Snapshot struct {
 	Layers []LayerFile
 	// Used, unless nil, is called for a pack that takes objects from it.
@@ -59,13 +61,20 @@ const (
 
 var le = binary.LittleEndian
 
-// A layerHead of format 8 ends after Trees. The rest is then zero.
+// A layerHead of format 8 ends after Trees, and one of format 9 after HashBits. The rest is then zero.
 type layerHead struct {
 	Salt, Trees uint64
 	// Stamp is random, and Below is that of the layer whose numbers this one continues.
 	Stamp, Below uint64
 	// HashBits is how many bits of a slot are of the hash.
 	HashBits uint64
+	// Blobless is 1 if the layer has no blobs, and its children name none.
+	Blobless uint64
+}
+
+// lists reports whether the children of a tree include its entries of a type.
+func (h *layerHead) lists(t git.Type) bool {
+	return t == git.TypeTree || (t == git.TypeBlob && h.Blobless == 0)
 }
 
 // slotOf returns where the search for an id begins, and the high bits of its slot.
@@ -116,9 +125,10 @@ func openLayer(f LayerFile) *layer {
 	} else {
 		l.Reader = checked.Open(f.Bytes, snapshotSections, nil, nil)
 	}
-	var head [5 * 8]byte
+	var head [6 * 8]byte
 	copy(head[:], l.Bytes(sectionHead, 0, l.Len(sectionHead)))
-	l.layerHead = layerHead{le.Uint64(head[:]), le.Uint64(head[8:]), le.Uint64(head[16:]), le.Uint64(head[24:]), le.Uint64(head[32:])}
+	word := func(i int) uint64 { return le.Uint64(head[8*i:]) }
+	l.layerHead = layerHead{word(0), word(1), word(2), word(3), word(4), word(5)}
 	l.count, l.trees = max(l.Len(sectionRows)/rowBytes-1, 0), int(l.Trees)
 	l.hash, _ = git.HashOfSize(l.Len(sectionIDs) / max(l.count, 1))
 	return l
@@ -177,6 +187,11 @@ func (s Snapshot) Usable() (_ Snapshot, stacks bool) {
 	return s.First(len(layers)), layers.stamp() != 0
 }
 
+// HasBlobs reports whether there is a snapshot pack that is not blobless.
+func (s Snapshot) HasBlobs() bool {
+	return len(s.Layers) > 0 && openLayer(s.Layers[0]).lists(git.TypeBlob)
+}
+
 // First returns the snapshot pack that has only the first n layers.
 func (s Snapshot) First(n int) Snapshot { return Snapshot{s.Layers[:n], s.Used} }
 
@@ -192,6 +207,9 @@ func (s snapshot) count() int {
 	}
 	return s[len(s)-1].first + s[len(s)-1].count
 }
+
+// omits reports whether it has no object of a type, whatever its tree has.
+func (s snapshot) omits(t git.Type) bool { return len(s) > 0 && !s[0].lists(t) }
 
 func (s snapshot) stamp() uint64 {
 	if len(s) == 0 {
@@ -260,6 +278,9 @@ func (l *layer) eachBlob(ids *idList, found func(index, listed int)) {
 // Blobs reports which of some distinct ids it knows to be blobs of objects, or returns nil. It looks up only each layer's root there, since objects has all that is under that.
 func (s Snapshot) Blobs(objects *pack.Set, ids []git.ID) []bool {
 	layers, list, isBlob := s.open(), &idList{}, make([]bool, len(ids))
+	if layers.omits(git.TypeBlob) {
+		return nil
+	}
 	list.reserve(len(ids))
 	for _, id := range ids {
 		if !list.add(id) {

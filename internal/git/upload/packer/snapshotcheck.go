@@ -95,7 +95,10 @@ func (c *layerCheck) checkObject(i int) error {
 func (c *layerCheck) namesItsChildren(tree git.ID, r row) (right bool, err error) {
 	children := c.children(r)
 	right = true
-	err = c.eachEntry(tree, func(id git.ID, _ git.Type) error {
+	err = c.eachEntry(tree, func(id git.ID, t git.Type) error {
+		if !c.lists(t) {
+			return nil
+		}
 		if right = right && len(children) > 0 && int(le.Uint32(children)) < c.all.count(); right {
 			k, i := c.all.locate(int(le.Uint32(children)))
 			right, children = c.all[k].id(i) == id, children[4:]

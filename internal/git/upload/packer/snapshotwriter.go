@@ -25,13 +25,13 @@ const (
 type Parallel func(ctx context.Context, n int, work func(ctx context.Context, i int) error) error
 
 // Lacking returns how many of the objects under a tree a snapshot pack lacks, or over limit if it is
-// more, or is damaged. It reads little more than those.
+// more, or is damaged. It reads little more than those. For a blobless one it counts only trees.
 func (s Snapshot) Lacking(ctx context.Context, objects *pack.Set, tree git.ID, limit int) (int, error) {
 	j, layers := &job{Spec: Spec{Objects: objects}, ctx: ctx}, s.open()
 	var lacking idList
 	var unread []git.ID
 	visit := func(id git.ID, t git.Type) error {
-		if !lacking.has(id) && layers.number(id) < 0 && lacking.add(id) && t == git.TypeTree {
+		if !layers.omits(t) && !lacking.has(id) && layers.number(id) < 0 && lacking.add(id) && t == git.TypeTree {
 			unread = append(unread, id)
 		}
 		if len(lacking.ids) > limit || layers.isDamaged() {
@@ -88,7 +88,9 @@ type LayerSpec struct {
 	// MaxFileBytes, unless zero, bounds an estimate of what would be written.
 	MaxFileBytes int64
 	// Format8 makes the only layer of a snapshot pack that servers of that format can read.
-	Format8  bool
+	Format8 bool
+	// Blobless makes the only layer of a blobless snapshot pack, which needs format 10.
+	Blobless bool
 	Parallel Parallel
 }
 
@@ -149,6 +151,9 @@ func WriteLayer(ctx context.Context, out io.Writer, spec LayerSpec) (int, error)
 	if !spec.Format8 {
 		head.Stamp, head.Below, head.HashBits = rand.Uint64()|1, below.stamp(), uint64(bits.LeadingZeros32(uint32(o.count())))
 		slots = o.count()*3/2 + 1
+	}
+	if spec.Blobless {
+		head.Stamp, head.Blobless = 0, 1 // No layer follows one with no stamp.
 	}
 	w.writeTables(file, rows, head, slots)
 	return o.count(), file.Close()

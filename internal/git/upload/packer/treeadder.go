@@ -21,16 +21,17 @@ type treeAdder struct {
 // list already is taken to have been added in this way.
 func (s *treeAdder) addTree(root git.ID, filter Filter) error {
 	defer s.kept.expand()
-	if s.kept.choose(root) || !s.add(root) || !filter.needsTrees() {
-		return nil
+	var unread []git.ID
+	if !s.kept.choose(root, git.TypeTree) && s.add(root) && filter.needsTrees() {
+		unread = append(unread, root)
 	}
-	unread, entries := []git.ID{root}, 0
+	entries := 0
 	visit := func(id git.ID, t git.Type) (err error) {
 		entries++
 		if len(s.ids) > s.limit || entries > maxPlanEntries {
 			return errTooLarge
 		}
-		if filter.omits(t) || s.kept.choose(id) {
+		if filter.omits(t) || s.kept.choose(id, t) {
 			return nil
 		}
 		passes := true
@@ -42,7 +43,10 @@ func (s *treeAdder) addTree(root git.ID, filter Filter) error {
 		}
 		return err
 	}
-	for i, gathered := 0, 0; i < len(unread); i++ {
+	for i, gathered := 0, 0; ; i++ {
+		if unread = append(unread, s.kept.takeUnlisted()...); i == len(unread) {
+			return nil
+		}
 		if i == gathered && s.Objects.Borrows() { // One loan brings a level of the folders.
 			gathered = min(len(unread), i+gatheredObjects)
 			if err := s.Objects.GatherBodies(unread[i:gathered]); err != nil {
@@ -53,7 +57,6 @@ func (s *treeAdder) addTree(root git.ID, filter Filter) error {
 			return err
 		}
 	}
-	return nil
 }
 
 // eachEntry visits the trees and blobs that a tree names.
