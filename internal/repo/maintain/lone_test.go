@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/cluster"
-	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/derive"
@@ -42,7 +41,7 @@ func readsNoPackForAPresentFile(t *testing.T, among func(peer) replica.Peers) {
 				ctx := lone.Context()
 				must(snap.Objects(ctx).Opened())
 				reads := lone.requestsOf(readsAPack, func() {
-					for _, file := range f.files[:pack.MaxGathered] {
+					for _, file := range f.files {
 						_, body, err := snap.WithShortcut(ctx, snap.Objects(ctx)).Read(file.id())
 						if err != nil || string(body) != string(file.body) {
 							t.Errorf("got %d bytes, want %d: %v", len(body), len(file.body), err)
