@@ -58,6 +58,31 @@ func TestOneServerOfManyCopiesHashTables(t *testing.T) {
 	})
 }
 
+func TestHashTablesOfOneServerOfManyOutlastAFullCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cacheBytes = 16 << 20
+		store := buckettest.NewMemory()
+		writer := start(t, store)
+		reader := startAmong(t, store, cacheBytes, crowded{writer.peers})
+		reader.serves(writer.push(newBlob(1, 2*cacheBytes)))
+		blobs := make([]blob, 100_000)
+		for i := range blobs {
+			blobs[i].body = fmt.Append(nil, i)
+		}
+		writer.pushPack(blobs[0], packOf(blobs))
+		reader.ask(100, time.Second/3)
+		reader.serves(writer.push(newBlob(2, 2*cacheBytes)))
+		snapshot := reader.confirm()
+		defer snapshot.Release()
+		file := snapshot.Objects(t.Context()).Files()[1]
+		for at, end := file.Buckets(); at < end; at += bucket.BlockBytes {
+			if !file.Source().(pack.Resident).Has(at) {
+				t.Errorf("the block at %d is not here", at)
+			}
+		}
+	})
+}
+
 func TestOnlyABusyServerOfManyReadsAllOfAFold(t *testing.T) {
 	inCrowd(t, func(t *testing.T, writer, reader *server, isBusy bool, gap time.Duration) {
 		const blobs, blobBytes = 64, bucket.BlockBytes / 2

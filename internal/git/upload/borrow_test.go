@@ -209,6 +209,34 @@ func TestSmallPushBorrowsTwiceAtMostAndWaitsForNoBlock(t *testing.T) {
 	}
 }
 
+// entryCounter counts the entries that are read.
+type entryCounter struct {
+	remotePack
+	entries *atomic.Int64
+}
+
+func (p entryCounter) ReadAt(ctx context.Context, dst []byte, offset int64) error {
+	if ctx.Err() == nil {
+		p.entries.Add(1)
+	}
+	return p.remotePack.ReadAt(ctx, dst, offset)
+}
+
+func TestFetchReadsNoHaveThatItDoesNotNeed(t *testing.T) {
+	c := newCrowd(t)
+	entriesFor := func(request []byte) int64 {
+		whole, entries := c.files[0], new(atomic.Int64)
+		_, end := whole.Buckets()
+		merged := pack.OnDemand(whole.Size(), whole.Bytes()[end:], entryCounter{remotePack{whole: whole, waits: new(atomic.Int64)}, entries})
+		c.sent(t, pack.NewSet(pack.NewCache(8<<20), merged, c.files[1]).For(t.Context(), nil), request)
+		return entries.Load()
+	}
+	one := entriesFor(v2Request("fetch", "thin-pack", "ofs-delta", "want "+c.origin.Git("rev-parse", "main"), "have "+c.origin.Git("rev-parse", "main~1")))
+	if sixteen := entriesFor(c.fetchOf("main", 1)); sixteen > one {
+		t.Errorf("it read %d entries with 16 haves, and %d with one", sixteen, one)
+	}
+}
+
 // damages has, for each field of a loan, ways to get it wrong.
 func damages() map[string]func([]pack.Lent) {
 	all := map[string]func([]pack.Lent){}
