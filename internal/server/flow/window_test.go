@@ -69,12 +69,13 @@ func TestWindowOfALoneAnswerOpensAtAnyDistance(t *testing.T) {
 func TestWindowIsForANearClientThatHasLatelyMetAQueue(t *testing.T) {
 	calm := progress{trip: 2 * time.Millisecond, shortestTrip: time.Millisecond}
 	queued := progress{trip: 20 * time.Millisecond, shortestTrip: time.Millisecond}
-	far := progress{trip: time.Second, shortestTrip: 2 * maxNearTrip}
+	far := progress{trip: time.Second, shortestTrip: 2 * maxNearTrip, segmentBytes: 1448}
+	late := progress{trip: time.Second, shortestTrip: 2 * maxNearTrip, segmentBytes: 8948}
 	w := window{began: 1}
 	for i, step := range []struct {
 		progress
 		isBound bool
-	}{{calm, false}, {queued, true}, {calm, true}, {calm, false}, {far, false}} {
+	}{{calm, false}, {queued, true}, {calm, true}, {calm, false}, {far, false}, {late, true}} {
 		w = w.next(w.began+windowHold/2, step.progress)
 		if (w.bytes != 0) != step.isBound {
 			t.Errorf("after step %d the window is %d", i, w.bytes)
