@@ -166,13 +166,18 @@ func (s *Set) Prepare(l *Loan) error {
 	for i, w := range wants {
 		ids[i] = w.ID
 	}
-	if err := s.GatherRows(ids); err != nil {
+	listed := s.Preferring(Tails{})
+	err := gather(listed, ids, longGatherWidth, func(r *reader, id git.ID) error {
+		_, _, err := r.First(id)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	var entries, bodies []Object
 	var bytes int64
 	for i := 0; i < len(wants) && bytes <= MaxLoanBytes; i++ {
-		o, found, err := s.Find(wants[i].ID)
+		o, found, err := listed.First(wants[i].ID)
 		if err != nil {
 			return err
 		}
@@ -214,7 +219,8 @@ func (s *Set) Lend(l *Loan) (loan []Lent) {
 	wants, bytes := l.wants(), 0
 	for i := 0; i < len(wants) && bytes <= MaxLoanBytes; i++ {
 		w := wants[i]
-		o, isListed, _ := listed.Find(w.ID) // The borrower reads whatever it is not lent.
+		// A push looks for an object's first form, and so does a fetch unless it has another in memory.
+		o, isListed, _ := listed.First(w.ID) // The borrower reads whatever it is not lent.
 		if !isListed {
 			var found bool
 			if o, found, _ = r.Find(w.ID); !found {
