@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ const (
 	keepGap       = 10 * time.Millisecond
 	keepSteps     = 16
 	keepPause     = 250 * time.Millisecond
+	// A file that could not be read or held is passed over for keepRetryPause, so that it keeps no other waiting.
+	keepRetryPause = 5 * time.Second
 )
 
 // keepersOf returns the name under which a repository's keepers say that they are warm. It is no repository's.
@@ -46,6 +49,7 @@ type keeper struct {
 	// The rest belongs to run.
 	held      map[keptStep]func()
 	heldBytes int64
+	failed    map[*blocks.File]time.Time
 }
 
 // A keptStep is a range of a file.
@@ -102,7 +106,7 @@ func (k *keeper) startIfDue() {
 
 func (k *keeper) run(ctx context.Context) {
 	peers := k.set.config.Peers
-	k.held = map[keptStep]func(){}
+	k.held, k.failed = map[keptStep]func(){}, map[*blocks.File]time.Time{}
 	defer k.letGo(nil)
 	isReady := false
 	defer func() {
@@ -153,18 +157,20 @@ func (k *keeper) holdMore(ctx context.Context) (isComplete bool, err error) {
 	}
 	plan.addPacks(v.packs.stored)
 	k.letGo(plan.owners)
+	maps.DeleteFunc(k.failed, func(_ *blocks.File, at time.Time) bool { return time.Since(at) > keepRetryPause })
 	steps := 0
 	for _, s := range plan.steps {
-		if k.held[s] != nil {
+		if k.held[s] != nil || !k.failed[s.file].IsZero() {
 			continue
 		}
 		if steps == keepSteps {
-			return false, nil
+			return false, err
 		}
 		isMissing := !s.file.Has(s.start) || !s.file.Has(s.end-1)
 		release, errStep := s.file.Hold(ctx, s.start, s.end)
 		if release == nil { // There is no room, or the bucket has failed.
-			return errStep == nil, cmp.Or(errStep, blocks.ErrNoDisk)
+			k.failed[s.file], err = time.Now(), cmp.Or(err, errStep)
+			continue
 		}
 		owner := plan.owners[s].retain()
 		k.held[s] = func() { release(); owner.release() }
@@ -174,7 +180,7 @@ func (k *keeper) holdMore(ctx context.Context) (isComplete bool, err error) {
 			clock.Sleep(ctx, keepGap)
 		}
 	}
-	return true, nil
+	return err == nil, err
 }
 
 func (k *keeper) letGo(but map[keptStep]*holding) {

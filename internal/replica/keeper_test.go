@@ -324,6 +324,24 @@ func TestClonesPushNothingOutOfAKeeper(t *testing.T) {
 	})
 }
 
+func TestPackThatCannotBeReadKeepsNoOtherFromBeingHeld(t *testing.T) {
+	unreadable := func(m *mesh) {
+		fresh := []blob{newBlob(1, 100<<10), newBlob(2, 100<<10), newBlob(3, 100<<10)}
+		m.writer.pushPack(fresh[0], packOf(fresh))
+		at := m.writer.confirm()
+		defer at.Release()
+		for _, n := range m.nodes {
+			n.when(func(c buckettest.Call) bool { return c.Key == at.Packs[1].Link.Key },
+				func(context.Context, func() error) error { return errStore })
+		}
+	}
+	inMesh(t, 24, unreadable, func(t *testing.T, m *mesh) {
+		if keepers := m.keepers(); len(keepers) != 4 || keepers[0].metric("kedge_keeper_held_bytes") < len(m.old)*32<<10 {
+			t.Errorf("%d keepers, or the older pack is not held", len(keepers))
+		}
+	})
+}
+
 func TestFailedKeeperCostsLittle(t *testing.T) {
 	dead := func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, cluster.ErrUnreachable }
 	garbled := func(context.Context, cluster.Member, []byte) ([]byte, error) { return []byte("nonsense"), nil }
