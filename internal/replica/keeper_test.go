@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/cluster"
@@ -438,6 +439,21 @@ func TestKeeperLendsOnlyWhatItsRepositoryServes(t *testing.T) {
 		keeper.confirm().Release()
 		if lent(testRepo) {
 			t.Error("it is lent after its removal")
+		}
+	})
+}
+
+func TestKeeperLendsNothingThatIsWithheld(t *testing.T) {
+	inMesh(t, 24, nil, func(t *testing.T, m *mesh) {
+		keeper, secret, before := m.keepers()[0], newBlob(1, 1000), m.writer.confirm()
+		defer before.Release()
+		link := must(bucket.Write(t.Context(), m.store, testRepo.NewKey(before.Generation, wal.KindPack), secret.pack()))
+		m.writer.log(wal.Entry{Withhold: &wal.Withhold{Pack: &wal.Pack{Link: link}}})
+		at := keeper.confirm()
+		defer at.Release()
+		must(0, read(at.OrWithheld(t.Context(), nil), secret)) // Its body is now in the keeper's cache.
+		if loan, err := keeper.loanOf(testRepo, at, secret); err != nil || len(loan.Lent) > 0 {
+			t.Errorf("it lent %d objects: %v", len(loan.Lent), err)
 		}
 	})
 }
