@@ -45,6 +45,9 @@ func oddlyWithheld(keeps pointerRule, withheld []*pack.File) pointerRule {
 // withholdLFS marks those objects. A push that was checked before that may bring a pointer to one. So it then
 // closes the generation, which has any later push checked again, and takes the mark from what the earlier ones have pointed to.
 func (c collector) withholdLFS(ctx context.Context) error {
+	if _, seen := c.Replica.Latest(); seen != nil && seen.Withheld == nil {
+		return nil // The collection has read the log since it withheld anything, so most repositories are spared a read.
+	}
 	marked := map[string]bool{}
 	err := c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Withheld == nil || !hasLFS(snap.LFS) {
