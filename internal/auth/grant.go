@@ -146,15 +146,16 @@ func (g *Grant) IsMeantFor(v View) bool {
 	return g != nil && (g.Shown().Prefix == v.Prefix || g.prefixesContain(View{Prefix: v.Prefix}))
 }
 
-// OwnViews returns the refs that the grant was made for: its view, and each of its prefixes. It may be nil.
-func (g *Grant) OwnViews() (views []View) {
+// OwnViews returns the refs that the grant was made for, beside a view that is asked for: each of its prefixes, and its
+// own view. That is left out if the two share refs, since it then spans the branches of several writers. The grant may be nil.
+func (g *Grant) OwnViews(asked View) (views []View) {
 	if g == nil {
 		return nil
 	}
 	for _, prefix := range g.RefPrefixes {
 		views = append(views, writable(prefix))
 	}
-	if shown := g.Shown(); !shown.IsZero() {
+	if shown := g.Shown(); !shown.Contains(asked) && !asked.Contains(shown) {
 		views = append(views, shown)
 	}
 	return views

@@ -143,6 +143,10 @@ func TestNoAgentCanBlockAnothersView(t *testing.T) {
 	r.Git("ls-remote", view+"%2F")
 	r.Git("push", view, "main~:refs/heads/agent/42/x")
 	r.Git("ls-remote", view)
+	r.Git("ls-remote", testcluster.WithToken(view, c.Mint(auth.Grant{Access: auth.Read, View: "agent/"})))
+	r.Git("ls-remote", testcluster.WithToken(view, c.Mint(auth.Grant{Access: auth.Write, View: "agent", RefPrefixes: []string{"refs/heads/agent/8"}})))
+	r.Git("push", remote, "main:refs/heads/agent/42/team/7/x")
+	r.Git("ls-remote", testcluster.WithToken(view, c.Mint(auth.Grant{Access: auth.Read, View: "agent/42/team"})))
 }
 
 // The repository has too many refs for a request to scan, so each refusal comes from the record.

@@ -63,7 +63,7 @@ func CheckView(ctx context.Context, caller *access.Caller, s *replica.Snapshot, 
 		return nil
 	}
 	if name, _ := recordedEnd(s.Submodules, view); name != "" {
-		if err := checkOwnBranches(r, s, caller.Grant.OwnViews(), view); err != nil {
+		if err := checkOwnBranches(r, s, caller.Grant.OwnViews(shown), view); err != nil {
 			return err
 		}
 	}
