@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -145,10 +148,35 @@ func TestMarkOnAnotherChangeStopsNoLanding(t *testing.T) {
 	n.ann.Git("checkout", "-q", id)
 	n.ann.Git("read-tree", "--reset", "-u", tree)
 	n.ann.Git("commit", "--amend", "--reset-author", "-m", "Unrelated")
-	checkSays(t, n.ann.Git("cat-file", "commit", "HEAD"), "\nkedge-landed ")
+	forged := withMarkOf(n.bob.ID("HEAD"), n.ann.Pipe(nil, "cat-file", "commit", "HEAD"))
+	checkSays(t, string(n.ann.Pipe(nil, "cat-file", "commit", id)), headerOf(withMarkOf(n.bob.ID("HEAD"), n.ann.Pipe(nil, "cat-file", "commit", id))))
 	moved := c.Servers[0].Remote("acme/moved")
-	n.ann.Git("push", moved, "HEAD:refs/heads/main")
+	n.ann.Git("push", moved, string(bytes.TrimSpace(n.ann.Pipe(forged, "hash-object", "-t", "commit", "-w", "--stdin")))+":refs/heads/main")
 	land(t, n.bob, moved, "strategy=squash")
+}
+
+var marksHeader = regexp.MustCompile(`\nkedge-landed .*`)
+
+func headerOf(commit []byte) string { return string(marksHeader.Find(commit)) }
+
+// withMarkOf changes a commit's marks to that of one source, as a server would write it.
+func withMarkOf(source git.ID, commit []byte) []byte {
+	mark, seal := sha256.Sum256(source.Bytes()), sha256.Sum256(marksHeader.ReplaceAll(commit, nil))
+	return marksHeader.ReplaceAll(commit, fmt.Appendf(nil, "\nkedge-landed %016x", binary.BigEndian.Uint64(mark[:])^binary.BigEndian.Uint64(seal[:])))
+}
+
+func TestSourceOfAnAmendedSquashCanLandAgain(t *testing.T) {
+	c := start(t, config{})
+	n := newNews(t, c, "web", files{"other": "1"})
+	land(t, n.bob, n.remote, "strategy=squash")
+	n.ann.Git("pull", "--ff-only", n.remote, "main")
+	n.ann.Git("rm", "-q", "other")
+	n.ann.Git("commit", "--amend", "--no-edit")
+	for _, remote := range []string{n.remote, c.Servers[0].Remote("acme/moved")} {
+		n.ann.Git("push", "--force", remote, "main")
+		land(t, n.bob, remote, "strategy=squash")
+		checkSays(t, c.Clone(t, remote).Git("ls-files"), "other")
+	}
 }
 
 // Git makes the very commit that an earlier release did.

@@ -26,6 +26,13 @@ func markOf(id git.ID) likeness {
 	return likeness(binary.BigEndian.Uint64(sum[:]))
 }
 
+// sealOf is fixed too. It takes a commit without the header, and is mixed into each of its marks. Git keeps the header
+// when it amends a commit, but that is no longer the landing's result, so its marks must then match nothing.
+func sealOf(unmarked []byte) uint64 {
+	sum := sha256.Sum256(unmarked)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // marksOf takes the newest commit first. Of too many it keeps that and the oldest, on which the others build.
 func marksOf(commits []git.ID) (marks []likeness) {
 	for i, id := range commits {
@@ -40,23 +47,27 @@ func withMarks(body []byte, marks []likeness) []byte {
 	if len(marks) == 0 {
 		return body
 	}
-	header, end := []byte(marksHeader), bytes.Index(body, []byte("\n\n"))
+	header, end, seal := []byte(marksHeader), bytes.Index(body, []byte("\n\n")), sealOf(body)
 	for _, mark := range marks {
-		header = fmt.Appendf(header, " %016x", uint64(mark))
+		header = fmt.Appendf(header, " %016x", uint64(mark)^seal)
 	}
 	return slices.Insert(body, end, header...)
 }
 
 func marksIn(body []byte) (marks []likeness) {
 	headers, _, _ := bytes.Cut(body, []byte("\n\n"))
-	_, value, _ := bytes.Cut(headers, []byte(marksHeader+" "))
+	before, value, isMarked := bytes.Cut(headers, []byte(marksHeader+" "))
+	if !isMarked {
+		return nil
+	}
 	value, _, _ = bytes.Cut(value, []byte("\n"))
+	seal := sealOf(slices.Concat(before, body[len(before)+len(marksHeader+" ")+len(value):]))
 	for word := range bytes.FieldsSeq(value) {
 		mark, err := strconv.ParseUint(string(word), 16, 64)
 		if err != nil || len(marks) == maxMarks {
 			break
 		}
-		marks = append(marks, likeness(mark))
+		marks = append(marks, likeness(mark^seal))
 	}
 	return marks
 }
