@@ -260,7 +260,23 @@ func TestLFSObjectOfAWithheldValueIsWithheld(t *testing.T) {
 					t.Fatalf("%s gets %d %s", path, status, answer)
 				}
 			}
-			send(http.MethodPost, "/api/v1/repos/acme/back/refs", w.c.Token, fmt.Sprintf(`{"updates": [{"ref": "art", "new": %q}]}`, dropped["art"]))
+			// An administrator's push brings an object back with its pointer, unless that is there already.
+			for token, want := range map[string][]string{writer: all[1:], w.c.Token: {"again"}} {
+				asked := slices.DeleteFunc(slices.Clone(all), func(content string) bool {
+					body := fmt.Sprintf(`{"operation": "upload", "objects": [{"oid": %q, "size": %d}]}`, oidOf(content), len(content))
+					_, answer := s.Do(http.MethodPost, "/acme/back.git/info/lfs/objects/batch", token, strings.NewReader(body), "Content-Type", "application/vnd.git-lfs+json")
+					return !strings.Contains(answer, `"upload"`)
+				})
+				if !slices.Equal(asked, want) {
+					t.Errorf("a batch of uploads asks for %q; want %q", asked, want)
+				}
+			}
+			check("after a batch alone", writer, "acme/back", "kept")
+			if name == "new" {
+				send(http.MethodPost, "/api/v1/repos/acme/back/refs", w.c.Token, fmt.Sprintf(`{"updates": [{"ref": "art", "new": %q}]}`, dropped["art"]))
+			} else {
+				work.Git("push", "--no-verify", w.url("acme/back"), dropped["art"]+":refs/heads/art")
+			}
 			send(http.MethodPost, "/api/v1/repos/acme/back/merges", w.c.Token, fmt.Sprintf(`{"source": %q, "target": "main"}`, dropped["merged"]))
 			check("once two values are back", writer, "acme/back", all[:4]...)
 			send(http.MethodPut, "/acme/back.git/info/lfs/objects/"+oidOf("again"), writer, "again")

@@ -153,7 +153,13 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	for i, p := range request.Objects {
 		oids[i] = p.OID
 	}
-	objects, err = x.findAll(x.r.Context(), s, oids...)
+	keys, err := x.keysOf(x.r.Context(), s, oids...)
+	if err == nil && x.uploading && s.Withheld != nil && x.caller.MayReadWithheld() {
+		err = x.addReturning(x.r.Context(), s, keys, request.Objects)
+	}
+	if err == nil {
+		objects, err = x.findAll(x.r.Context(), keys, oids)
+	}
 	if err == nil && x.uploading {
 		from.hidden, err = x.ownHidden(x.r.Context(), s, oids)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -98,6 +100,32 @@ func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...stri
 	return s.FindLFS(ctx, reader, validOIDs(oids))
 }
 
+// addReturning is for an administrator's batch of uploads. It adds the keys of the withheld objects that its push will bring back
+// with their pointers. A push need not bring a pointer that the repository serves already, so that object is still asked for.
+func (x *exchange) addReturning(ctx context.Context, s *replica.Snapshot, keys map[string]wal.LFSKey, pointers []pointer) error {
+	var unpointed []string
+	objects := s.Objects(ctx)
+	for _, p := range pointers {
+		if _, named := keys[p.OID]; named || !wal.ValidOID(p.OID) {
+			continue
+		}
+		if _, pointed, err := objects.Find(git.LFSPointerID(s.ObjectHash, p.OID, p.Size)); err != nil {
+			return err
+		} else if !pointed {
+			unpointed = append(unpointed, p.OID)
+		}
+	}
+	withheld, err := s.FindLFS(ctx, replica.LFSReader{By: x.claimant(s), Uploads: true, SeesWithheld: true}, unpointed)
+	if err != nil || len(withheld) == 0 {
+		return err
+	}
+	unpointed, err = objects.WithoutOddPointer(slices.Collect(maps.Keys(withheld)))
+	for _, oid := range unpointed {
+		keys[oid] = withheld[oid]
+	}
+	return err
+}
+
 func validOIDs(oids []string) []string {
 	return slices.DeleteFunc(slices.Clone(oids), func(oid string) bool { return !wal.ValidOID(oid) })
 }
@@ -110,12 +138,8 @@ func (x *exchange) claimant(s *replica.Snapshot) wal.Uploader {
 	return x.caller.LFS().Uploader()
 }
 
-// findAll returns the object for each oid, or nil if it was never uploaded or the bucket has lost it.
-func (x *exchange) findAll(ctx context.Context, s *replica.Snapshot, oids ...string) ([]*object, error) {
-	keys, err := x.keysOf(ctx, s, oids...)
-	if err != nil {
-		return nil, err
-	}
+// findAll returns the object for each oid, or nil if it has none of the keys or the bucket has lost it.
+func (x *exchange) findAll(ctx context.Context, keys map[string]wal.LFSKey, oids []string) ([]*object, error) {
 	objects := make([]*object, len(oids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchLookups)
