@@ -831,7 +831,10 @@
 
 #### Broken promise
 
+1. [An administrator's push could not bring back a dropped value with an LFS file](bugs/fixed/admin-cannot-push-a-withheld-lfs-value.md)
+1. [One agent blocked the view of another's branches, for a token whose view covered both](bugs/fixed/agent-blocks-anothers-view-for-ci.md)
 1. [One amended commit could triple a repository](bugs/fixed/amend-multiplies-a-large-file.md)
+1. [After a squash was amended and force-pushed, its source could not land again](bugs/fixed/amended-squash-stops-its-source.md)
 1. [A link with a NUL in it kept a commit from being archived](bugs/fixed/archive-of-a-link-with-nul.md)
 1. [A pass of the backup succeeded though an audit file was harmed before it was copied](bugs/fixed/backup-passes-a-damaged-audit-file.md)
 1. [Many refused refs kept a mirror from copying others](bugs/fixed/bad-refs-starve-good-ones.md)
