@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -26,11 +27,13 @@ var causes = [...]string{
 type metrics struct {
 	bySource, byCause *prometheus.CounterVec
 	inBlocks, repairs prometheus.Counter
+	fetchedBytes      *atomic.Int64
 }
 
 func newMetrics(registry prometheus.Registerer) metrics {
 	with := promauto.With(registry)
 	m := metrics{
+		fetchedBytes: new(atomic.Int64),
 		bySource: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "kedge_replica_fetched_bytes_total", Help: "Stored bytes that this server had to ask for, by source.",
 		}, []string{"source"}),
@@ -50,6 +53,10 @@ func (m *metrics) countFetched(key string, l lane, from source, bytes int) {
 	if !slices.Contains(wal.Kinds, kind) {
 		kind = "other"
 	}
+	m.fetchedBytes.Add(int64(bytes))
 	m.bySource.WithLabelValues(string(from)).Add(float64(bytes))
 	m.byCause.WithLabelValues(causes[l], string(kind), string(from)).Add(float64(bytes))
 }
+
+// FetchedBytes returns how many stored bytes this server has had to ask for, and has got.
+func (s *Store) FetchedBytes() int64 { return s.fetchedBytes.Load() }

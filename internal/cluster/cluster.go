@@ -149,6 +149,7 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	config.OnReachable(http.HandlerFunc(c.accept))
 	c.tasks.Go(func() { c.renewIdentity(running) })
 	c.tasks.Go(func() { c.roster.settle(running) })
+	c.tasks.Go(func() { c.readKeysAhead(running) })
 	met := make(chan struct{})
 	c.tasks.Go(func() { finder{c}.discover(running, sync.OnceFunc(func() { close(met) })) })
 	probes := prober{c, time.NewTicker(probeTurnInterval)}

@@ -110,7 +110,7 @@ func (c finder) meetGroup(ctx context.Context, group []bucket.Info) bool {
 // meet pings the server of an entry. If that fails it stays in the roster, silent, and probes go on
 // trying. Gossip comes second, since it cannot tell a peer from a server on a copy of the bucket.
 func (c finder) meet(ctx context.Context, e entry) error {
-	c.keys.byName.LoadOrStore(e.Name, e.Key)
+	c.keys.byName.LoadOrStore(e.Name, peerKey{e.Key, e.Run})
 	c.roster.heardOf(e.status)
 	if err := c.pingBriefly(ctx, e.member()); err != nil {
 		return err

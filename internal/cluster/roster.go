@@ -21,6 +21,7 @@ type roster struct {
 	selfChanged signal // gossip should publish the status
 	doubted     signal // a peer needs a probe
 	cutOff      signal // peers should be tried, to test an outage
+	joined      signal // a run of a server of this zone is new
 
 	// current is nil after a change, until someone asks.
 	current atomic.Pointer[ranking]
@@ -69,6 +70,7 @@ func newRoster(self Member, zone string, log *slog.Logger) *roster {
 		selfChanged: newSignal(),
 		doubted:     newSignal(),
 		cutOff:      newSignal(),
+		joined:      newSignal(),
 		self:        status{Name: self.Name, URL: self.URL, Zone: zone, Run: uint64(time.Now().UnixMicro())},
 		peers:       make(map[string]*peer),
 		outages:     make(map[string]outage),
@@ -146,6 +148,9 @@ func (r *roster) update(s status, evidence func(*peer)) {
 		return
 	}
 	p := r.peers[s.Name]
+	if s.Zone == r.self.Zone && (p == nil || s.Run > p.status.Run) {
+		r.joined.raise()
+	}
 	if p == nil {
 		p = &peer{status: s, runs: make(map[uint64]status), silentSince: time.Now(), wake: newSignal()}
 		r.peers[s.Name] = p
@@ -321,6 +326,21 @@ func (r *roster) lookup(name string) (s status, gossiped bool) {
 		return p.status, p.gossiped()
 	}
 	return status{}, false
+}
+
+// largeZone returns the names of this zone's other servers, in no order, or none if they are few.
+func (r *roster) largeZone() (names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for name, p := range r.peers {
+		if p.status.Zone == r.self.Zone && !p.status.Draining {
+			names = append(names, name)
+		}
+	}
+	if len(names) < smallCluster {
+		return nil
+	}
+	return names
 }
 
 // forget drops the peers that have been silent since before the given
