@@ -1104,6 +1104,7 @@
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [A deletion that has lost its pin ends the checks of the name's living repository](bugs/fixed/unpinned-deletion-hides-damage.md)
+1. [Under an unsafe lifecycle rule a landing's outcome was unknown, and one 403 ended the refusal](bugs/fixed/unsafe-rule-landing-and-403.md)
 1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
 1. [One failed swap fails `gc` or leaves a pin, and a silent one hangs a fork](bugs/fixed/upkeep-stops-at-a-failed-swap.md)
 1. [Protocol v0 cannot delete an idle branch through the active view](bugs/fixed/v0-cannot-delete-an-idle-branch.md)

@@ -17,14 +17,14 @@ const (
 	unsafeRulesGap = 30 * time.Second
 )
 
-// watchRules refuses changes for as long as the bucket has a rule with which the server would not start. A read that fails changes nothing.
+// watchRules refuses changes for as long as the bucket has a rule with which the server would not start. A read that fails, or that the store denies, changes nothing.
 func (s *server) watchRules(ctx context.Context) {
 	unsafe := promauto.With(s.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "kedge_unsafe_lifecycle", Help: "1 while this server refuses changes, because a lifecycle rule of the bucket would lose data.",
 	})
 	for gap := rulesGap; clock.Sleep(ctx, gap); {
 		rules, err := bucket.ReadRules(ctx, s.bucket)
-		if err != nil {
+		if err != nil || rules.LifecycleHidden != "" {
 			continue
 		}
 		fault := rules.Check()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,9 +25,11 @@ func TestLifecycleRuleThatIsAddedLaterStopsChangesUntilItIsRemoved(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			atSite(t, func(s *site) {
-				var isAdded atomic.Bool
+				var isAdded, isHidden atomic.Bool
 				s.rules = func() bucket.Rules {
-					if isAdded.Load() {
+					if isHidden.Load() {
+						return bucket.Rules{LifecycleHidden: "AccessDenied"}
+					} else if isAdded.Load() {
 						return bucket.Rules{Lifecycle: []bucket.LifecycleRule{rule}}
 					}
 					return bucket.Rules{Lifecycle: []bucket.LifecycleRule{{Aborts: true, AbortDays: 7}}}
@@ -34,16 +37,24 @@ func TestLifecycleRuleThatIsAddedLaterStopsChangesUntilItIsRemoved(t *testing.T)
 				n := s.start()
 				time.Sleep(time.Hour)
 				n.create(openRepo)
+				n.do("POST "+apiOf(openRepo)+"/commits", `{"branch": "topic", "base": "main", "message": "m", "files": [{"path": "t", "content": "t"}]}`)
 				isAdded.Store(true)
 				time.Sleep(rulesGap + time.Second)
 				changes := map[string]string{
 					"PUT " + lfsOf(openRepo, "later"): "later", "PUT " + apiOf("acme/new"): "{}", "POST " + apiOf(openRepo) + "/forks": named("acme/fork"),
+					"POST " + apiOf(openRepo) + "/merges": `{"source": "topic", "target": "main"}`,
 				}
-				for line, body := range changes {
-					if _, err := n.ask(line, body); err == nil || !strings.Contains(err.Error(), "503") || !strings.Contains(err.Error(), "lifecycle rule") {
-						t.Errorf("with the rule, %s gives %v; want a 503 that names the cause", line, err)
+				for _, hides := range []bool{false, true} {
+					isHidden.Store(hides)
+					time.Sleep(unsafeRulesGap)
+					for line, body := range changes {
+						_, err := n.ask(line, body)
+						if said := fmt.Sprint(err); !strings.Contains(said, "503") || !strings.Contains(said, "lifecycle rule") || strings.Contains(said, "may or may not") {
+							t.Errorf("with the rule (hidden: %t), %s gives %v; want a sure 503 that names the cause", hides, line, err)
+						}
 					}
 				}
+				isHidden.Store(false)
 				if got := n.do("GET "+lfsOf(openRepo, "large"), ""); got != "large" {
 					t.Errorf("with the rule, a download gives %q", got)
 				}
