@@ -352,7 +352,7 @@ func TestFailedKeeperCostsLittle(t *testing.T) {
 		most        time.Duration
 		hedges, bad int
 	}{
-		"one is paused":   {pause, 1, 15 * time.Millisecond, 1, 0},
+		"one is paused":   {pause, 1, 30 * time.Millisecond, 1, 0},
 		"both are paused": {pause, 2, 160 * time.Millisecond, 1, 0},
 		"one is dead":     {dead, 1, 0, 0, 0},
 		"both are dead":   {dead, 2, 0, 0, 0},

@@ -25,7 +25,7 @@ Handing whole requests to one server was not built, since a push's outcome would
 - **It rehearses a small fetch.** The first call carries the wants and haves. The keeper runs the same plan, and lends what that has read. Most bodies go as their stored deltas.
 - **Existence stays local.** A row is taken only where the borrower's own filter and hash table lead to it, in a pack of that name. A body is taken only for an object that has been found, and is hashed. The prototype put bodies straight into the shared cache.
   Rows and entries have the checksums that guard a local disk. We chose that over waiting for a block's SHA-256, since peers are already trusted to read the index for each other.
-- **Each zone has two, which take turns.** A standby that nobody asked would have cold bodies and no connections. The second is asked after 15 ms.
+- **Each zone has two, which take turns.** A standby that nobody asked would have cold bodies and no connections. The second is asked after 30 ms.
 - **A server says that it is a keeper only once it has read what it will hold:** the snapshot pack, the indexes, and the newest packs, in three eighths of its cache. Clones cannot evict those.
   The old keeper stays until then. An earlier release never says so, and is never asked. The news travels as the name of a warm repository, so gossip is unchanged.
 - **Its work is charged to the repository's owner,** in the share that landings have. It takes 64 calls at once, of 2 MiB each. A request makes 24 calls at most.
@@ -36,7 +36,34 @@ And while a checkpoint was on its way, any listing from a table that is read on 
 
 ## What it gained
 
-This is still being measured.
+The same rig had nine light servers with keepers and nine without, on eight overloaded cores. Neither read needless haves. Each call was delayed 3 ms, and a keeper's own waits count too.
+Each pair of rows is one run, of 600 to 1,100 loops a row. Two of the nine were the keepers, with 2 GiB, and their own requests are left out. No answer was wrong.
+
+| waits in series: p50/p90/p99 | push | fetch | other fetches | depth-1 clone | loop | KiB a loop |
+|---|---|---|---|---|---|--:|
+| minutes 3 to 7, caches of 448 MiB: without | 0/2/6 | 0/2/8 | 0/6/28 | 3/8/14 | 0/4/14 | 539 |
+| with | 1/2/2 | 0/1/1 | 0/1/5 | 5/12/15 | 1/2/3 | 33 |
+| minutes 5 to 9, caches of 320 MiB: without | 1/5/15 | 0/5/15 | 0/10/37 | 8/27/87 | 1/9/27 | 1,382 |
+| with | 1/2/4 | 0/1/3 | 1/1/5 | 9/20/32 | 2/3/5 | 58 |
+
+**A median request makes a call more often than it waited for a block,** since a loan leaves no block behind. So does a clone. A call took 5 ms, and a block about 10.
+In the second run a keeper sometimes lent no row for an object that it still had in memory from before a fold. It now reads that row first. We did not find out why it had not held it.
+With one keeper paused for 20 s, no call failed. Those of the first 3 s took up to 25 ms, with a hedge of 15, and later ones were as before.
+
+On 400 real servers the switches took turns every 10 s, on hosts that withheld about 14% of their processors. These are small requests, in the last six minutes:
+
+| waiting for files, ms: p90; p99 | a post | a fetch | a push's listing |
+|---|---|---|---|
+| keepers, and no rehearsal | 14; 107 | 13; 228 | |
+| with the rehearsal | 11; 79 | 10; 59 | |
+| a listing looks up its bases in turn | | | 0; 25 |
+| together | | | 0; 12 |
+| the hedge is at 15 ms | 13; 85 | 8; 53 | 0; 13 |
+| at 30 | 11; 68 | 9; 56 | 0; 18 |
+
+Over the whole trial, the lazy haves alone left 68; 277 for a post and 89; 377 for a fetch. With the keepers and the rehearsal those were 15; 84 and 19; 79.
+Requests made 146,000 calls to the six keepers, of 23 KB on average. A tenth were hedged, 2.3% lacked what was asked first, 19 failed, and none failed a check. Each keeper held 503 MB.
+The two hedges cannot be told apart, so we took the one that sends fewer calls.
 
 ## Wrong guesses
 
@@ -47,5 +74,7 @@ This is still being measured.
 ## What is left
 
 - A push that replaces a file without a delta needs a second call, for the old row. The keeper could work that out from the deltas of the trees.
+- When a merge or a collection replaces large packs, every server needs their hash tables, and the keepers their rows, at the same moment. In one such 10 s the p99 of a post's wait was 1.5 s. We infer that cause from the pattern.
+- A keeper holds about a quarter of `--cache-limit`, since blocks have only part of that. A version that is in neither the snapshot pack nor the recent packs is still read link by link, by the keeper.
 - A clone still waits for the snapshot pack's newest layers.
 - When a new object's tag matches another's in a hash table, the push makes a call and then reads the row's block. No keeper is believed about an absence.

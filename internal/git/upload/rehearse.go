@@ -7,7 +7,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload/history"
@@ -46,8 +45,8 @@ func (f *fetch) expectReads() {
 		return
 	}
 	task, err := cbor.Marshal(r)
-	if err != nil || !trial.On("rehearse") {
-		task = nil
+	if err != nil {
+		return
 	}
 	objects := f.objects
 	// A keeper that lacks the latest push can still lend what that has replaced. After an amend, the first have is no parent.

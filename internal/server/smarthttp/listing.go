@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -15,11 +14,6 @@ import (
 // list has write make a listing of repo, in the way that suits its length and the link.
 func (x *exchange) list(s access.Confirmed, repo upload.Repository, write func(io.Writer) error) error {
 	s.Snapshot().KeepTables()
-	if !trial.On("listing") {
-		if err := repo.BeginLongListing(); err != nil {
-			return err
-		}
-	}
 	whole, unshortened := repo.(viewedRepo)
 	mayBeLong := unshortened && whole.snapshot.RefStats.Count > wal.MaxOrdinaryRefs && len(x.view.Prefix) <= len("refs/heads/")
 	if !mayBeLong || !x.gainsFromGzip() {

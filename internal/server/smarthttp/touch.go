@@ -10,7 +10,6 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/pack"
 	"kedge.dev/kedge/internal/git/upload"
@@ -234,14 +233,14 @@ func (x toucher) storedBases(s access.Confirmed) []git.ID {
 	return nil
 }
 
+// storedOf waits only once in an outage. Without a base, a push is only larger.
 func storedOf(objects *pack.Set, bases []git.ID) (stored []git.ID) {
-	if trial.On("listing") && objects.GatherRows(bases) != nil {
-		return nil // Without a base, a push is only larger.
+	if objects.GatherRows(bases) != nil {
+		return slices.DeleteFunc(slices.Clone(bases), func(id git.ID) bool { return !objects.CanReadAtOnce(id, -1) })
 	}
 	for _, id := range bases {
 		_, found, err := objects.Find(id)
 		if err != nil {
-			// In an outage each further search would wait again. Without a base, a push is only larger.
 			break
 		}
 		if found {
