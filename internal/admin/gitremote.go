@@ -34,6 +34,8 @@ type gitRemote struct {
 	extraFiles []*os.File
 	// lfsSettings override those that [gitRemote.lfs] gives.
 	lfsSettings []string
+	// lfsURL, unless empty, overrides the LFS server's. It may have a password, so it is kept off the command line.
+	lfsURL string
 }
 
 func (m *Mirror) newRemote(name string, at location) gitRemote {
@@ -166,6 +168,9 @@ func (r gitRemote) lfs(ctx context.Context, command string, objects pointers) er
 	settings := []string{"storage=lfs", "fetchinclude=", "fetchexclude=", "fetchrecentalways=false", "locksverify=false", "allowincompletepush=false"}
 	for _, setting := range append(settings, r.lfsSettings...) {
 		args = append(args, "-c", "lfs."+setting)
+	}
+	if r.lfsURL != "" {
+		args, r.env = append(args, "--config-env", "lfs.url=MIRROR_LFS_URL"), append(slices.Clip(r.env), "MIRROR_LFS_URL="+r.lfsURL)
 	}
 	if dir, ok := r.gitDir(); ok {
 		args = append(args, "-c", "remote."+r.name+".lfsurl="+(&url.URL{Scheme: "file", Path: string(dir)}).String())

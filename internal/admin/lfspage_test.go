@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -76,5 +77,19 @@ func TestPushTakesNoGatewaysPageForAStoredLFSObject(t *testing.T) {
 				t.Errorf("it gives %s %v; want a failure that names the cause", said, err)
 			}
 		})
+	}
+}
+
+func TestPushProvesAnLFSObjectWhereItWasSent(t *testing.T) {
+	needsLFS(t)
+	c, w, work := oneCommit(t)
+	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	w.run("import", "acme/web", work.Dir)
+	w.run("repo", "create", "acme/objects")
+	target, file := newHost(t, work), filepath.Join(t.TempDir(), "config")
+	write(t, file, fmt.Sprintf("[lfs]\npushurl = %s/info/lfs\n", w.url("acme/objects")))
+	c.Env = []string{"GIT_CONFIG_GLOBAL=" + file}
+	if said, err := c.Kedge(append([]string{"mirror", "acme/web", target.url, "--push"}, w.flags...)...); err != nil || work.Listed(target.dir)["refs/heads/main"] == "" {
+		t.Errorf("it gives %s %v; want the branch copied", said, err)
 	}
 }

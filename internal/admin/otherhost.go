@@ -301,8 +301,19 @@ func (h *otherHost) sendLFS(ctx context.Context, objects pointers) error {
 	proof := gitDir(h.Mirror.cache.path("lfs/proof"))
 	back.lfsSettings = []string{"storage=lfs/proof/lfs", "transfer.maxretries=2"} // It would ask for an absent one for 40 s.
 	defer os.RemoveAll(string(proof))
-	err := back.lfs(ctx, "fetch", objects)
-	switch absent := slices.DeleteFunc(slices.Sorted(maps.Keys(objects)), proof.hasLFS); {
+	// Uploads may have a URL of their own, which need not take downloads, and which the usual one need not follow at once.
+	pushURL, err := h.Mirror.cache.output(ctx, nil, "config", "--default=", "lfs.pushurl")
+	if err != nil {
+		return err
+	}
+	absent := slices.Sorted(maps.Keys(objects))
+	for _, back.lfsURL = range slices.Compact([]string{pushURL, ""}) {
+		if len(absent) > 0 && !isTransient(err) {
+			err = back.lfs(ctx, "fetch", objects.only(absent))
+			absent = slices.DeleteFunc(absent, proof.hasLFS)
+		}
+	}
+	switch {
 	case len(absent) == 0:
 		return nil
 	case isTransient(err) || ctx.Err() != nil:

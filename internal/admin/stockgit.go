@@ -67,7 +67,7 @@ func failureOf(args []string, err error, stderr string) error {
 	if errors.Is(err, exec.ErrNotFound) {
 		return errors.New("this command needs git; install it")
 	}
-	for args[0] == "-c" {
+	for args[0] == "-c" || args[0] == "--config-env" {
 		args = args[2:]
 	}
 	if strings.TrimSpace(stderr) == "" {
