@@ -56,6 +56,7 @@ func TestPassesFindBytesThatChangedUnderTheirVersion(t *testing.T) {
 				b, to := c.whole.Copy(), buckettest.NewMemory()
 				from, sound := frozen{b, keysOf(b, "")}, read(b, c.key)
 				must(0, passOnce(t, from, to))
+				copied := read(to, c.key) // An index is not copied byte for byte.
 				flip(b, c.key, len(sound)/2)
 				var err error
 				for days := 0; days < 30 && err == nil; days += 5 {
@@ -65,6 +66,9 @@ func TestPassesFindBytesThatChangedUnderTheirVersion(t *testing.T) {
 				for range 3 {
 					if err == nil || !strings.Contains(err.Error(), c.key) {
 						t.Fatalf("a pass gives %v; want it to name %s", err, c.key)
+					}
+					if read(to, c.key) != copied {
+						t.Fatalf("the copy has lost the sound bytes of %s", c.key)
 					}
 					time.Sleep(time.Hour)
 					err = passOnce(t, from, to)
