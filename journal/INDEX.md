@@ -200,6 +200,7 @@
 
 #### Security
 
+1. [A fork from before the collection serves the LFS objects of a dropped value](bugs/open/early-fork-serves-a-dropped-lfs-object.md)
 1. [A rebuilt table of LFS objects shows an upload to which another subject had pointed](bugs/open/rebuilt-lfs-table-confirms-an-upload.md)
 
 #### Crash or hang
@@ -971,6 +972,7 @@
 1. [A mirror copied nothing to or from many hosts that have no LFS server](bugs/fixed/mirror-fails-on-a-host-without-lfs.md)
 1. [A mirror printed a lag of 1 s for a change that had waited 23 s](bugs/fixed/mirror-lag-forgets-a-refused-ref.md)
 1. [Protections do not bind a mirror's own refs](bugs/fixed/mirror-passes-protections.md)
+1. [`mirror --push` failed if LFS uploads had a URL of their own](bugs/fixed/mirror-push-ignores-lfs-pushurl.md)
 1. [A mirror held back when its source's queue drained](bugs/fixed/mirror-stops-when-a-queue-drains.md)
 1. [One LFS object that was lost behind its link failed every pass](bugs/fixed/mirror-stuck-on-lost-lfs-object.md)
 1. [A mirror finished without the refs that its token could not see](bugs/fixed/mirror-through-a-view.md)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -286,4 +287,26 @@ func TestLFSObjectOfAWithheldValueIsWithheld(t *testing.T) {
 			check("once the last is pushed again", w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read}), "acme/back", all...)
 		})
 	}
+}
+
+func TestForkFromBeforeACollectionLacksTheLFSObjectOfADroppedValue(t *testing.T) {
+	w, work := forgetful(t)
+	work.Git("checkout", "-b", "art")
+	work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "logo.txt": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	work.Git("checkout", "main")
+	w.run("mirror", "acme/web", work.Dir)
+	work.Git("branch", "-D", "art")
+	w.run("mirror", "acme/web", work.Dir, "--finish")
+	w.run("repo", "fork", "acme/web", "ann/web")
+	reader := w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})
+	gives := func(repo string) bool {
+		w.collect(repo)
+		w.run("repo", "gc", repo)
+		status, _ := w.c.Servers[0].Do(http.MethodGet, "/"+repo+".git/info/lfs/objects/"+oidOf("logo"), reader, nil)
+		return status == http.StatusOK
+	}
+	if gives("acme/web") {
+		t.Fatal("the parent gives the object")
+	}
+	knownbug.ShowsIf(t, "early-fork-serves-a-dropped-lfs-object", gives("ann/web"), "a reader of the fork gets the object")
 }

@@ -10,5 +10,5 @@
   A rebuilt table leaves each upload unconfirmed that has no pointer. [One that has](../open/rebuilt-lfs-table-confirms-an-upload.md) is still open.
 - **The contract:** Ann's own push or landing of a pointer confirms her upload, even if the log then refuses it. Those are the very requests of an ordinary push to the new repository, whose objects also stay if it is refused. So no server can refuse one and take the other.
   Uploads from before level 10 keep the old rule, since nothing recorded who had pointed to them.
-- **Cost:** Under a reused name with several writers, or whose first events have expired, supplying a missing object takes a second command. No push or fetch changes.
+- **Cost:** Under a reused or undeleted name with several writers, or whose first events have expired, supplying a missing object takes a second command. A plain `git push` whose hook would upload such an object fails with 422 until that has been run. No other push changes, and no fetch.
 - **Test:** `TestStaleUploadIsNotShownThoughItsUploaderHasPushedSince` and `TestGitLFSIsToldHowToSupplyAnObjectToAReusedName` in `lfs`; `TestRebuiltTableConfirmsNoUploadThatHadNoPointer` in `maintain`.
