@@ -7,5 +7,6 @@
 - **Cause:** Each server built a copy, however little it was asked for, and requests' reads waited behind that on the links. A new server also took requests seconds before it could answer them.
 - **Tried:** [Pacing a zone's return](../fixed/zone-returns-at-once.md), and giving a newcomer no role for half a minute. Both held in the simulated fleet, and not here.
 - **Fix:** [Demand decides what a server reads](../../decisions/demand-decides-what-is-read.md). With its first part, a zone's return slowed mostly the returning servers, for 13 s. 
-- **Left:** [At full size](../../measurements/where-the-time-goes.md#the-other-targets) the other servers now ride out a zone's return. But when all restart with empty disks in two minutes, the p99 still reaches 25 s, and three clones timed out. That is not traced.
-- **Test:** None shows what is left, since it needs hundreds of machines and its cause is unknown. The fix has `TestOnlyABusyServerOfManyBuildsACopy`, `TestBulkInALargeZoneFillsALinkButNotItsQueue` and `TestNewServerOfALargeFleetOpensItsBusyRepositoriesFirst`. The simulated fleet shows it with a real history, `-stores 1` and the story `kill`.
+- **Then:** When all restarted with empty disks in two minutes, [the p99 still reached 25 s](../../measurements/where-the-time-goes.md#the-other-targets), and three clones timed out. [A second restart was traced](../../decisions/what-a-restart-waits-for.md), and reached 3.5 s. Most slow requests read blocks one after another, on servers that were ready before they were warm. Keepers now lend those, and a new server is fed and connected before it is ready.
+- **Left:** The 25 s did not recur, so its cause is unknown. Only a run at full size can show whether the p99 now stays under 1 s.
+- **Test:** None shows what is left, since it needs hundreds of machines. The fix has `TestOnlyABusyServerOfManyBuildsACopy`, `TestBulkInALargeZoneFillsALinkButNotItsQueue`, `TestNewServerOfALargeFleetOpensItsBusyRepositoriesFirst`, `TestNewServerIsNotReadyWhileItsHashTablesAreStillComing`, `TestFirstRequestOfANewServerBorrowsOnOpenConnections`, `TestRestartedPeerIsGreetedWithItsNewKey`, `TestKeysOfALargeZoneAreReadAheadOnceForEachRun` and `TestRequestsBorrowThroughoutARestartOfAllWithEmptyDisks`. The simulated fleet shows it with a real history, `-stores 1` and the story `kill`.
