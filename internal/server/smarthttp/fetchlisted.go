@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/git/upload"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -77,7 +76,7 @@ func (l *fetchListing) drop() {
 
 // serveFetch gives a POST its snapshot: that of its listing if it may, and otherwise a new one.
 func (x *exchange) serveFetch(request *upload.Request, answer func(access.Confirmed) error) error {
-	if x.listed == nil && request.IsIncremental() && trial.On("early-pack") {
+	if x.listed == nil && request.IsIncremental() {
 		return x.caller.ServeEarly(x.ctx, x.w, x.draftOf(request), x.answering, answer)
 	}
 	if x.listed == nil {
