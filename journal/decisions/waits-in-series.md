@@ -34,7 +34,7 @@ The fetch's second read can only find a reason to refuse, a want that the replic
 
 It hides as much planning as there is, up to one read. That is 1.7 ms here, and at full size it was 8 on average. It costs a goroutine, and a wasted draft when a tag has just changed. It saves no read.
 
-An independent study then turned it on and off on the 400 servers, among 11 other changes, for 46,000 loops a side. The POST's median went from 25 ms to 20. The hosts withheld about 15% of the processors, so it says nothing of the p99.
+An independent study then turned it on and off on the 400 servers, among 11 other changes, for 46,000 loops a side. The POST's median went from 25 ms to 20, and its p90 from 102 to 82. The loop's median went from 276 to 273, which is within the noise. The hosts withheld about 15% of the processors, so it says nothing of the p99.
 
 `internal/server/early_test.go` holds the read while another server deletes, purges, hides or tags. Each of these made one of its tests fail: ignoring the generation, the condemned packs, the tags, or a missing want.
 
