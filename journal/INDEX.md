@@ -31,6 +31,7 @@
 
 1. [Most copies leave large blobs in the bucket](decisions/skeletons.md) (replaced)
 1. [How records and packs reach 400 copies](decisions/spreading.md) (mostly replaced)
+1. [Bounding what a long answer has on its way gained nothing at full size](decisions/windows.md) (replaced)
 
 #### Around Git
 

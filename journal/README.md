@@ -197,7 +197,6 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A server refuses a store that lists out of order, or lets a missing key match](decisions/unfit-stores.md)
 1. [Every request signs its body's SHA-256](decisions/upload-checksums.md)
 1. [What a restart with empty disks waits for](decisions/what-a-restart-waits-for.md)
-1. [A long answer has little on its way](decisions/windows.md)
 
 #### Around Git
 

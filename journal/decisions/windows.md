@@ -1,11 +1,27 @@
-# A long answer has little on its way
+# Bounding what a long answer has on its way gained nothing at full size
 
-Topic: storage and the cluster.
+Topic: storage and the cluster (replaced).
 
 2027-01-10. In a simulation of [the full size](../measurements/where-the-time-goes.md), an independent study found the log's answers queued behind clones and blocks. Fair queueing took a quarter off its p99, and unlimited links over half.
 A server cannot choose the network's queues. It can only send less at once.
 
-**So after its first 4 MiB, an answer that meets a queue has only as much on its way as its client takes in a round trip and a little more.** Where a clients' link was sometimes full, small loops' p99 fell from 1,241 to 613 ms.
+So we tried this: after its first 4 MiB, an answer that meets a queue has only as much on its way as its client takes in a round trip and a little more.
+On one machine, where the clients' link was sometimes full, small loops' p99 fell from 1,241 to 613 ms. **On 400 real servers it showed no gain, and was taken out.**
+The code and its tests are `internal/server/flow/window*.go` in ab9cf938. Try it again where many clones fill one link.
+
+## At full size
+
+Twelve changes were switched on and off every 10 s, in a factorial design, with 50,000 loops without this one and 41,000 with it. The hosts withheld about 15% of the processors, so a p99 moves by 150 ms by chance.
+
+| loops, ms | p50 | p90 | p99 |
+|---|--:|--:|--:|
+| without | 273 | 570 | 1,203 |
+| with | 276 | 570 | 1,144 |
+| in other turns, of about 11,000 loops: none of the twelve | 262 | 548 | 1,203 |
+| this one alone | 262 | 599 | 1,755 |
+
+Clones were 4% slower. With the smaller buffer, of 3 ms and 3 segments, five timed out. We did not measure the queues there, so we do not know whether the links were seldom full, or the hosts' stalls hid the gain.
+All that follows is from the one machine.
 
 ## The rig
 
@@ -60,9 +76,9 @@ The last two then took turns with the kernel's under the mixed load, every 20 s,
 
 So the gain depends on how often the link is full. The smaller buffer slowed clones on a busy host, and gained no more.
 
-## What it costs
+## What it cost
 
-- On a link with no limit, four clones at once got 598 to 633 MB/s when the bound always held, against 654 to 696. Now it holds only for a second after a queue has shown. They got 640 to 694, against 623 to 713, and a lone clone 247 to 253, against 236 to 272. The processors set those rates.
+- On a link with no limit, four clones at once got 598 to 633 MB/s when the bound always held, against 654 to 696. In the end it held only for a second after a queue has shown. They got 640 to 694, against 623 to 713, and a lone clone 247 to 253, against 236 to 272. The processors set those rates.
 - With a round trip of 8 ms, a lone fast clone got 162 and 184 MB/s, against 192 and 194. These runs and those above had the smaller buffer.
 - 2 MiB of an answer, beside nine clones, took 91 and 100 ms at the median, against 91 and 101.
 - A bounded answer gives way to traffic that fills the queue regardless, down to 128 KiB a round trip.
@@ -73,7 +89,7 @@ A home line at 20 ms may have delays of its own, so only jumbo frames get the 20
 ## Blocks are not paced
 
 - **They build no queue here.** A cold clone's reading ahead made its machine's incoming queue 8 to 11 ms for a thousandth of the time. Widening that lane only when a reader had caught up brought it to 1 to 9.
-  But a cold fast clone then took 2.7 to 3.8 s, against 1.5 to 1.8, unless its blocks' owners were warm. It is in the history, as "widen the lane for reading ahead only when a reader has caught up".
+  But a cold fast clone then took 2.7 to 3.8 s, against 1.5 to 1.8, unless its blocks' owners were warm. It is 675ff997.
 - **No small call shares a connection with a block or a feed.** Each stream has had its own since [peer calls](peer-calls.md) were built.
 - **No more roles are spared.** The committer and the primary already own no blocks. Sparing one server of ten on a link takes about 3% off that link (reasoned).
 - **The 600 MB/s among peers was measured in a fleet's first two minutes.** Each server needs the snapshot pack once, at its first clone, and 400 of those in 105 s are up to 420 MB/s. Later the first layer is written about every nine minutes, which is 85 MB/s (both reasoned).
@@ -81,4 +97,5 @@ A home line at 20 ms may have delays of its own, so only jumbo frames get the 20
 ## Wrong guesses
 
 - That a new connection's first megabytes were the trouble. Readers' buffers grew to 1 to 4 MB, but BBR spreads that out, and bounding from 256 KiB on gained little.
-- That the queue was on the servers' links. It may still be on real machines, where the tunnel costs processor time and ten servers share one.
+- That the queue was on the servers' links. On this rig it was on the clients'.
+- That this rig's gain would show on real machines.

@@ -133,7 +133,6 @@ type Conn struct {
 	heldByClient uint64
 	// lastStep is when an answer last had a turn at the link.
 	lastStep time.Duration
-	window   window
 }
 
 // byAddress returns the account of a client with no token.
@@ -255,9 +254,6 @@ func (c *Conn) Send(length int, write func(socket uintptr, sent int) (int, error
 		if err := t.awaitLink(unpaced); err != nil {
 			return 0, err
 		}
-	}
-	if !t.peer && !c.loopback {
-		c.fitWindow(t.traffic.sent)
 	}
 	var resume func(bytes int)
 	waited := false

@@ -9,10 +9,6 @@ import (
 
 func (c *Conn) queueDelay() time.Duration { return -1 }
 
-func (c *Conn) progress() (_ progress, known bool) { return progress{}, false }
-
-func (c *Conn) setWindow(int) {}
-
 func (c *Conn) setCork(int) {}
 
 func ignoreNewConnections(syscall.RawConn) {}
