@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/confirm"
@@ -84,7 +83,7 @@ func (c *Confirmation) Snapshot(ctx context.Context) (*Snapshot, error) {
 // isBorneOut reports whether the latest read has found a snapshot's log. The news that overtakes a read is often a later read's.
 func (r *Replica) isBorneOut(s *Snapshot) bool {
 	head := r.log.index.LastConfirmed()
-	return trial.On("reread") && head.Known() && s.Head.Within(head) && head.Index.Includes(s.Fingerprint())
+	return head.Known() && s.Head.Within(head) && head.Index.Includes(s.Fingerprint())
 }
 
 // Confirm returns a snapshot that has every push that was acknowledged, by any

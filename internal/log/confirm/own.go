@@ -9,7 +9,6 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/phase"
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -136,7 +135,7 @@ func (r *Reader) leadLocked(after time.Duration) time.Duration {
 // rereadLocked follows a read that was due to find an entry's record, and has not. So the swap is slow, and
 // its answer would be followed by a whole read. The share pays for one that ends about when the swap does.
 func (r *Reader) rereadLocked(last ownAnswer) {
-	if r.lastToBucket.After(last.sent) || len(r.expected) > maxSought || !trial.On("reread") {
+	if r.lastToBucket.After(last.sent) || len(r.expected) > maxSought {
 		return
 	}
 	for _, e := range r.expected {

@@ -5,7 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"kedge.dev/kedge/internal/base/trial"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -85,16 +84,16 @@ func (r *router) withinShare() bool {
 		return true
 	case r.yields():
 		return false
-	case r.isRacing() && share < maxSavedReads && trial.On("direct"): // It makes up for what others spent before that was known.
+	case r.isRacing() && share < maxSavedReads: // It makes up for what others spent before that was known.
 		return false
 	}
-	return (r.direct.count() < share && r.isLight()) || (trial.On("direct") && r.hasSavings(share))
+	return (r.direct.count() < share && r.isLight()) || r.hasSavings(share)
 }
 
 // hasSavings allows a part of them that grows with the log's pace. That is all that a server sees of the others' load, so it
 // cannot tell a flood of fetches from a clump of its own. One that wants more than the part covers gets none: all may want as much.
 func (r *router) hasSavings(share int) bool {
-	saved := min(trial.Int("direct-saved", savedSeconds)*share, maxSavedReads)
+	saved := min(savedSeconds*share, maxSavedReads)
 	most := float64(share) + float64(saved)*max(r.logPace.perSecond, r.logPace.before)/r.racingPace()
 	return r.logPace.perSecond >= steadyReads && !r.isRacing() && float64(r.all.count()) < most && r.spentNow(share) < most
 }
@@ -126,7 +125,7 @@ func (r *Reader) NotePosition(position wal.Position) {
 
 // yields reports whether the store's reads are left to those that no peer can make. A few servers would gain nothing by that.
 func (r *router) yields() bool {
-	return trial.On("direct") && time.Since(r.lastPutOff) < yieldTime && len(r.rank()) > groupSize
+	return time.Since(r.lastPutOff) < yieldTime && len(r.rank()) > groupSize
 }
 
 // isLight is true of a server that needs less than twice its share.
@@ -141,5 +140,5 @@ func (r *router) ownGap() time.Duration {
 // On a busier server the next read soon answers for a slow one.
 func (r *router) mayHedge(isBusy bool) bool {
 	count, share := r.all.count(), r.share()
-	return ((count >= steadyReads || isBusy) && count < share*7/8) || (trial.On("hedge") && len(r.rank()) > groupSize && !r.yields() && r.hasSavings(share))
+	return ((count >= steadyReads || isBusy) && count < share*7/8) || (len(r.rank()) > groupSize && !r.yields() && r.hasSavings(share))
 }
