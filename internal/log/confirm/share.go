@@ -139,6 +139,6 @@ func (r *router) ownGap() time.Duration {
 // mayHedge is true of an index that is read steadily, or whose log is busy, with room in the share for the twins.
 // On a busier server the next read soon answers for a slow one.
 func (r *router) mayHedge(isBusy bool) bool {
-	count, share := r.all.count(), r.share()
-	return ((count >= steadyReads || isBusy) && count < share*7/8) || (len(r.rank()) > groupSize && !r.yields() && r.hasSavings(share))
+	count := r.all.count()
+	return (count >= steadyReads || isBusy) && count < r.share()*7/8
 }
