@@ -84,7 +84,7 @@ type serveCommand struct {
 	// journal/bugs/fixed/cache-smaller-than-an-index.md for how slow.
 	CacheLimit  byteSize      `placeholder:"SIZE" help:"Most disk for replicas and temporary files, such as 200GiB. A push of an eighth of it always fits. Default: seven eighths of what others leave free."`
 	IdleAfter   time.Duration `default:"10m" help:"Drop the replica of a repository that nobody has used for this long."`
-	DirectReads int           `default:"3000" help:"How often in a second all servers together may read one repository's index for themselves, on average. Beyond its share, a server asks a peer to read for it."`
+	DirectReads int           `default:"3000" help:"How often in a second all servers together may read one repository's index for themselves. Beyond its share, a server asks a peer to read for it."`
 	Retain      time.Duration `default:"24h" help:"How long old positions, and their objects, are kept. The longest that any server was given holds."`
 	// ShortenRetainFrom lets a shorter --retain take effect, so that garbage goes sooner. The gain was not measured.
 	// It is off because one server with a mistaken value would destroy history that the others had promised to keep.

@@ -166,9 +166,6 @@ func (s *Set) hasManyReplicas(repo wal.Repo) bool {
 func (s *Set) learn(repo wal.Repo, head commit.Head) {
 	if r := s.peek(repo); r != nil {
 		r.log.learn(head)
-		if latest := r.log.Latest(); latest.Known() {
-			r.log.index.NotePosition(latest.Index.Position)
-		}
 		r.log.stayConfirmed()
 	}
 }

@@ -62,15 +62,14 @@ type ownRead struct {
 
 // A pace is how fast the log has lately grown.
 type pace struct {
-	since    time.Time
-	position wal.Position
-	// before is the measure before the last.
-	perSecond, before float64
+	since     time.Time
+	position  wal.Position
+	perSecond float64
 }
 
-func (p *pace) note(position wal.Position, over time.Duration) {
-	if took := time.Since(p.since); took >= over {
-		*p = pace{time.Now(), position, float64(position-min(position, p.position)) / took.Seconds(), p.perSecond}
+func (p *pace) note(position wal.Position) {
+	if took := time.Since(p.since); took >= paceTime {
+		*p = pace{time.Now(), position, float64(position-min(position, p.position)) / took.Seconds()}
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-
-	"kedge.dev/kedge/internal/log/wal"
 )
 
 const (
@@ -13,19 +11,9 @@ const (
 	shareParts = 5
 	// But a server of a large fleet gets its few requests in clumps, and may make the loopReads of two pushes and a fetch together.
 	loopReads = 8
-	// So small a share would run out by chance, while the other servers' lay unused. While the log is busy, a server may
-	// spend what it has saved of its share in savedSeconds, up to maxSavedReads. See journal/decisions/bursts-read-directly.md.
-	savedSeconds  = 2
-	maxSavedReads = 2 * loopReads
-	// A push makes pushReads that a share pays for, and its fetch two more. A log is racing if its pushes alone would use up all shares.
-	pushReads = 3
-	// That is judged over the last two spans of racingTime, so that one late swap does not decide it.
-	racingTime = 150 * time.Millisecond
-	// A server of a large fleet leaves its share alone for yieldTime after the store has throttled it.
-	yieldTime = time.Second
 	// A server that has a share reads for itself after maxTrust, which finds out a peer that has come to read a copy.
 	maxTrust = 2 * time.Second
-	// Reads are steady at steadyReads a second, and a log is busy with as many entries.
+	// Reads are steady at steadyReads a second.
 	steadyReads = 16
 )
 
@@ -34,10 +22,6 @@ type account struct {
 	// all is the reads of the last second, and direct those that came out of the share.
 	all, direct window
 	lastDirect  time.Time
-	// spent is how many of those the share had yet to make up for at lastDirect.
-	spent      float64
-	logPace    pace
-	lastPutOff time.Time
 }
 
 // A window is the times of the events of the last second, oldest first.
@@ -77,29 +61,8 @@ func (r *router) share() int {
 // needs twice its share hardly uses it: most of its reads go to a peer in any case.
 func (r *router) withinShare() bool {
 	share := r.share()
-	switch {
-	case r.direct.inLastPart() >= partOf(share):
-		return false
-	case share > 0 && time.Since(r.lastDirect) >= maxTrust:
-		return true
-	case r.yields():
-		return false
-	case r.isRacing() && share < maxSavedReads: // It makes up for what others spent before that was known.
-		return false
-	}
-	return (r.direct.count() < share && r.isLight()) || r.hasSavings(share)
-}
-
-// hasSavings allows a part of them that grows with the log's pace. That is all that a server sees of the others' load, so it
-// cannot tell a flood of fetches from a clump of its own. One that wants more than the part covers gets none: all may want as much.
-func (r *router) hasSavings(share int) bool {
-	saved := min(savedSeconds*share, maxSavedReads)
-	most := float64(share) + float64(saved)*max(r.logPace.perSecond, r.logPace.before)/r.racingPace()
-	return r.logPace.perSecond >= steadyReads && !r.isRacing() && float64(r.all.count()) < most && r.spentNow(share) < most
-}
-
-func (r *router) spentNow(share int) float64 {
-	return max(0, r.spent-float64(share)*time.Since(r.lastDirect).Seconds())
+	isLeft := r.direct.count() < share && r.direct.inLastPart() < partOf(share)
+	return isLeft && (r.isLight() || time.Since(r.lastDirect) >= maxTrust)
 }
 
 // spend takes a read out of the share, if that has one.
@@ -108,24 +71,8 @@ func (r *router) spend() bool {
 		return false
 	}
 	r.direct.add()
-	r.spent, r.lastDirect = r.spentNow(r.share())+1, time.Now()
+	r.lastDirect = time.Now()
 	return true
-}
-
-func (r *router) racingPace() float64 { return float64(r.config.DirectReads) / pushReads }
-
-func (r *router) isRacing() bool { return r.logPace.perSecond+r.logPace.before > 2*r.racingPace() }
-
-// NotePosition is told of each head that this server hears of. Its own reads may be too few to show how fast the log grows.
-func (r *Reader) NotePosition(position wal.Position) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.router.logPace.note(position, racingTime)
-}
-
-// yields reports whether the store's reads are left to those that no peer can make. A few servers would gain nothing by that.
-func (r *router) yields() bool {
-	return time.Since(r.lastPutOff) < yieldTime && len(r.rank()) > groupSize
 }
 
 // isLight is true of a server that needs less than twice its share.
