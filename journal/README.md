@@ -48,7 +48,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 #### The log
 
 1. [In a large fleet, a request waits for few machines](decisions/a-request-waits-for-few-machines.md)
-1. [A burst reads the index directly](decisions/bursts-read-directly.md)
+1. [Direct reads in a burst gained nothing, and two small savings stay](decisions/bursts-read-directly.md)
 1. [A busy receiver's packs follow its record](decisions/bytes-leave-the-log.md)
 1. [The log's two ceilings](decisions/ceilings-of-the-log.md)
 1. [Checks and waiting landings are rows in the tables of refs](decisions/checks.md)

@@ -1,8 +1,9 @@
-# A burst reads the index directly
+# Direct reads in a burst gained nothing, and two small savings stay
 
 Topic: the log.
 
-2027-01-10. It adds to [shared reads](shared-reads.md) and [direct reads](direct-reads.md).
+2027-01-10. It follows [shared reads](shared-reads.md) and [direct reads](direct-reads.md). **Most of the design below lost** [on real machines](#at-full-size). All of it is in 9bf28a3e.
+What stays is the shared reads that nobody waits for, the receiver's second read, and the overtaken request's saving.
 
 ## The problem
 
@@ -20,7 +21,7 @@ No fixed share fits that: one that covers a server's clumps is too large for all
 | A server may save up reads. | [That lost before:](a-request-waits-for-few-machines.md#a-design-that-lost-saved-reads) a fleet that wakes at once spends them all. |
 | The root lends reads, from one budget. | Not built. The bound is exact, but shares and loans that lie unused count towards it. By our estimate a quarter of a burst would still go through peers. |
 | Savings, while the log is busy and takes under 1,000 entries a second. | Built first. A flood of fetches on a calm log made 8,136 reads in its first second. |
-| **Savings in proportion to the log's pace, and none above that.** | Chosen. The pace is the one measure of the fleet's load that every server is sent. |
+| **Savings in proportion to the log's pace, and none above that.** | Built, and removed. The pace is the one measure of the fleet's load that every server is sent. |
 
 At 750 entries a second a server may thus read 18 times in one second, and at 200 about 10. Over a longer time it has only its share.
 Above 1,000, a server whose share is under 16 asks a peer for all. So does any server of over 20, for a second after the store has throttled it, beginning with the read that was refused.
@@ -28,9 +29,9 @@ That threshold is a third of `--direct-reads`, so a lower setting lowers all of 
 
 ## Counts
 
-The first second of each load, after a calm one, from `TestBurstsAreReadDirectlyAndGreaterLoadsThroughPeers`. It has the real readers, a fake clock and no network. Reads include the receivers' own.
+The first second of each load, after a calm one, from a test of that commit. It has the real readers, a fake clock and no network. Reads include the receivers' own.
 
-| pushes; fetches | servers | before: reads; calls | now: reads; calls |
+| pushes; fetches | servers | before: reads; calls | with savings: reads; calls |
 |---|--:|--:|--:|
 | 750; 1,000, which is a burst | 400 | 3,499; 2,056 | 4,953; 277 |
 | | 1,000 | 3,058; 3,058 | 4,941; 619 |
@@ -70,13 +71,38 @@ The build had counters, round trips of 3 ms, stalls of up to 40 ms, and 12% of s
 
 So the savings take 12 ms from a loop in a burst, and the shared reads more than pay for them. The rest is within this simulation's noise.
 
+## At full size
+
+400 servers, with twelve changes switched on and off together every 10 s, by a factorial design. Each side has about 46,000 loops. The hosts withheld about 15% of the processors, so a loop's p99 moves by 150 ms by chance. Times are p50, p90 and p99, in ms.
+
+| change | what it should move | without | with | dollars an hour | verdict |
+|---|---|---|---|---|---|
+| savings | a confirming read | 16, 33, 85 | 16, 32, 95 | 5.72 to 6.02 | Removed. [A collapse](../bugs/open/slow-store-draws-a-storm.md) also began in one of its bursts. |
+| three roots | the same | 16, 31, 72 | 16, 35, 103 | | Removed. |
+| hedges in bursts | the same | 16, 32, 77 | 16, 34, 98 | | Removed. The rig has one store for the log, so a twin meets the same stall. |
+| one child in a zone | the swap | 40, 57, 124 | 39, 54, 111 | | Removed. Applying's p99 went from 67 to 115, and it adds a hop. |
+| reads that nobody waits for | cost | | | 6.01 to 5.69 | **Kept.** |
+| reading again, and the overtaken request | applying | 2, 22, 102 | 2, 21, 80 | | **Kept,** though that gain is within the noise. Its test shows the saved wait. |
+
+In the bursts alone, the savings took about 2 ms from a read's median. **The wrong guess was that the way through a peer made the reads' tail.** Direct reads have the same one, from machines that stall.
+
 ## Where the requests go
 
-Those runs, scaled to 400 servers, in dollars an hour. Real servers also read old packs.
+From the fronts of 34 of the 40 machines, for four minutes of that trial, at level 9. We scaled up all but the committer's.
 
-| reads of the index | swaps and records | listings of members and markers | reads of members, leases and limits | looks for records |
-|--:|--:|--:|--:|--:|
-| 2.85, and now 2.6 | 1.0 | 0.22 | 0.25 | 0.04 |
+| | a second | dollars an hour |
+|---|--:|--:|
+| reads of the index | 1,940 | 2.79 |
+| swaps and records | 50 | 0.90 |
+| reads of packs | 540 | 0.78 |
+| reads under `cluster/`: peers' keys, and the check of each new connection to the store | 310 | 0.45 |
+| listings, of members and markers | 16 | 0.28 |
+| reads of the format level, which end once it is 10 | 200 | 0.28 |
+| reads of records, mostly their writer's look | 40 | 0.06 |
+| the rest | | 0.2 |
+
+That is $5.75, with each change on for about half of the time. Without the savings, with the shared reads and at level 10, it comes to about $5.15. That was not measured here, and is over the target of $5.
+Next we would look at why so many connections are new, and list the members less often.
 
 ## What was left
 

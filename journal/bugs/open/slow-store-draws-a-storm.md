@@ -1,0 +1,17 @@
+# A store that is too slow for its load draws more requests, and stays down
+
+2027-01-10. **Open.** Class: broken promise.
+
+- **Found by:** A run of 400 real servers.
+- **Showed:** The log's store lost 60% of its processors for about 15 s. It got over 20,000 connections and ran out of descriptors. For five minutes after it had its processors back, the fleet stayed collapsed: 65,000 requests failed, and 7,397 outcomes were unknown.
+  Reads went first. They took 30 ms at the median, 90 in the next burst, and 1.9 s three seconds later. The first server left the committer only then. About 200 servers went on to swap or announce, and up to 14 answered as the committer in a minute.
+- **Cause:** Nothing bounds what a server has open at the store, and each way of not waiting adds to it. A request that is given up closes its connection, but the store still does its work.
+  - A read through a peer is given up after about a second at most. The server then reads too, and next asks another peer, so reads are no longer shared.
+  - A read that is unanswered is sent again after 1, 3.5 and 7.5 s, each time on a new connection, while later reads of the same index go out beside it.
+  - After 2 s of silence a server pings twice a second, and each ping stays open for 9 s. That is 18 connections.
+
+  In a model of 40 servers, 200 reads a second became 534 requests, of which 80 were pings. Each server had 47 open, which would be 19,000 for 400. The store's queue grew to 68 s, where it need only have been 9.
+  Rival committers add writes and listings, which the model lacks. We could not count those: the store's and the fronts' logs of those minutes were not kept.
+- **Not the cause:** The model gives the same on 81d06a91. But the real collapse began in a burst that [spent saved reads](../../decisions/bursts-read-directly.md), and so asked the store for up to two fifths more. That may have tipped it over, and has been removed.
+- **Left:** All of it. A fix needs one budget for a server's repeats, pings and reads of one index, which shrinks while none is answered. It must still pass an outage of 5 s unnoticed, which is what those repeats are for. That was too large for the end of a session.
+- **Test:** `TestFleetRecoversSoonAfterASlowStore` in `log/confirm` is expected to fail.
