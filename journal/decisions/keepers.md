@@ -47,7 +47,8 @@ Each pair of rows is one run, of 600 to 1,100 loops a row. Two of the nine were 
 | with | 1/2/4 | 0/1/3 | 1/1/5 | 9/20/32 | 2/3/5 | 58 |
 
 **A median request makes a call more often than it waited for a block,** since a loan leaves no block behind. So does a clone. A call took 5 ms, and a block about 10.
-In the second run a keeper sometimes lent no row for an object that it still had in memory from before a fold. It now reads that row first. We did not find out why it had not held it.
+In the second run a keeper lent no row for an object that was both in a large push's pack and in a fold. With cdd432af, pushes' reads of a fold's rows fell from 37 in five minutes to none in four. That came after the build of the full-size run, so it is taken back.
+The push's p99 was then 3 or 4, and the fetch's 3, with caches of 256 MiB. So **the aim of two calls at p99 was met only with the larger caches.**
 With one keeper paused for 20 s, no call failed. Those of the first 3 s took up to 25 ms, with a hedge of 15, and later ones were as before.
 
 On 400 real servers the switches took turns every 10 s, on hosts that withheld about 14% of their processors. These are small requests, in the last six minutes:
@@ -61,12 +62,24 @@ On 400 real servers the switches took turns every 10 s, on hosts that withheld a
 | the hedge is at 15 ms | 13; 85 | 8; 53 | 0; 13 |
 | at 30 | 11; 68 | 9; 56 | 0; 18 |
 
-Over the whole trial, the lazy haves alone left 68; 277 for a post and 89; 377 for a fetch. With the keepers and the rehearsal those were 15; 84 and 19; 79.
+
+Over the whole trial:
+
+| | the loop: p50/p90/p99, ms | a post's wait for files: p90; p99 | a fetch's |
+|---|---|---|---|
+| nothing | 262/548/1,203 | 72; 383 | 98; 560 |
+| no needless have | 287/576/1,215 | 65; 272 | 86; 365 |
+| that, the keepers and the rehearsal | 238/427/1,133 | 15; 89 | 19; 80 |
+| all turns of a factorial design without keepers | 290/611/1,264 | 80; 345 | 96; 425 |
+| and all with them | 262/527/1,100 | 12; 89 | 30; 224 |
+
+A loop's p99 moved by 150 ms by chance. The lazy haves, the rehearsal and the listing each showed no gain in the loop by themselves, only in the waits above.
 Requests made 146,000 calls to the six keepers, of 23 KB on average. A tenth were hedged, 2.3% lacked what was asked first, 19 failed, and none failed a check. Each keeper held 503 MB.
 The two hedges cannot be told apart, so we took the one that sends fewer calls.
 
 ## Wrong guesses
 
+- That those rows were missing because the keeper had failed to hold a fold's index. Two changes were made for that, before a trace showed the second form. Both stay: it now passes over a file that it cannot hold.
 - That a keeper should answer within 40 ms. When it waited for an old chain, its borrower went down the same chain, and asked about each link: 45 ms each. It now has 120 ms, and a late answer is the request's last.
 - That the base of an offset delta could be found by its id. If an older pack had it too, the wrong row was lent.
 - That a depth-1 clone should be rehearsed. That took the keeper 50 ms, mostly to select from the snapshot pack. A clone now borrows a level of folders at a time.
@@ -74,7 +87,8 @@ The two hedges cannot be told apart, so we took the one that sends fewer calls.
 ## What is left
 
 - A push that replaces a file without a delta needs a second call, for the old row. The keeper could work that out from the deltas of the trees.
-- When a merge or a collection replaces large packs, every server needs their hash tables, and the keepers their rows, at the same moment. In one such 10 s the p99 of a post's wait was 1.5 s. We infer that cause from the pattern.
+- When a merge or a collection replaces large packs, every server needs their hash tables, and the keepers their rows, at the same moment. In one such 10 s the p99 of a post's wait was 1.5 s. The small rig showed the same for 3 s after a merge; at full size we infer it.
 - A keeper holds about a quarter of `--cache-limit`, since blocks have only part of that. A version that is in neither the snapshot pack nor the recent packs is still read link by link, by the keeper.
+- An object that is both in a large push's pack and in a fold costs a push one more call, and a block. The commit "pack: take back the lending of a second form's row" removed the fix and its test.
 - A clone still waits for the snapshot pack's newest layers.
 - When a new object's tag matches another's in a hash table, the push makes a call and then reads the row's block. No keeper is believed about an absence.
