@@ -231,11 +231,6 @@ func (s *Set) Lend(l *Loan) (loan []Lent) {
 		if parts&PartBody != 0 && i >= l.asked && isListed && l.canMake(o) {
 			parts = PartEntry
 		}
-		if o.File.hasIndexInTail() && i < l.asked { // The borrower has that form, so it has met another on its way there.
-			if other, found, _ := listed.FindIf(w.ID, func(o Object) bool { return !o.File.hasIndexInTail() }); found {
-				o = other
-			}
-		}
 		lent.takeForm(o, parts&PartEntry != 0)
 		if parts&PartBody != 0 {
 			lent.Body, _ = s.cache.get(w.ID)

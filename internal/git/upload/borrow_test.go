@@ -209,21 +209,6 @@ func TestSmallPushBorrowsTwiceAtMostAndWaitsForNoBlock(t *testing.T) {
 	}
 }
 
-// A fold copies the small objects of a large push, whose own pack stays before it.
-func TestRowOfASecondFormIsLent(t *testing.T) {
-	c := newCrowd(t)
-	var b gittest.Builder
-	id := b.Add(git.TypeBlob, c.origin.Pipe(nil, "show", "main~1:src/d1/e1/file1.go"))
-	earlier := gittest.Push(t, pack.NewSet(nil), b.Pack())
-	both := func(waits *atomic.Int64) *pack.Set {
-		return earlier.With(remote(t, c.files[:1], waits).Files()...).For(t.Context(), nil)
-	}
-	k := &testKeeper{objects: both(nil)}
-	if _, found, err := both(&k.waits).Borrowing(pack.NewBorrower(k, noEntries)).First(id); !found || k.calls.Load() != 1 || k.waits.Load() > 0 {
-		t.Errorf("found %v after %d calls and %d reads: %v", found, k.calls.Load(), k.waits.Load(), err)
-	}
-}
-
 // entryCounter counts the entries that are read.
 type entryCounter struct {
 	remotePack
