@@ -154,25 +154,25 @@ func (n *node) neighbours() []cluster.Member {
 	return slices.DeleteFunc(slices.Clone(n.rank), func(m cluster.Member) bool { return n.nodes[m] == nil || n.nodes[m].zone != n.zone })
 }
 
-func (n *node) WarmPeers(string) []cluster.Member {
+func (n *node) WarmPeers(name string) []cluster.Member {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.suspects) == 0 {
-		return n.warm
+		return n.warm[name]
 	}
-	return n.unsuspectedLocked(n.warm)
+	return n.unsuspectedLocked(n.warm[name])
 }
 
 func (n *node) unsuspectedLocked(members []cluster.Member) []cluster.Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return n.suspects[m] })
 }
 
-func (n *node) SetWarm(_ string, warm bool) {
+func (n *node) SetWarm(name string, warm bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.advertised = warm && !n.peerless
-	n.warm = slices.DeleteFunc(slices.Clone(n.members), func(m cluster.Member) bool {
-		return n.nodes[m] == nil || !n.nodes[m].advertised
+	n.advertised[name] = warm && !n.peerless
+	n.warm[name] = slices.DeleteFunc(slices.Clone(n.members), func(m cluster.Member) bool {
+		return n.nodes[m] == nil || !n.nodes[m].advertised[name]
 	})
 }
 
@@ -205,7 +205,7 @@ func (n *node) Hint(repo string, position uint64) {
 		return
 	}
 	n.nextHint = n.now() + gossipTime
-	warm := n.warm
+	warm := n.warm[repo]
 	n.later(crossZoneDelay, func() {
 		for _, m := range warm {
 			n.node(m).replicas.Hinted(repo, position)

@@ -44,7 +44,8 @@ type fleet struct {
 	dataPrefix queue
 
 	nodes map[cluster.Member]*node
-	warm  []cluster.Member
+	// warm has the servers that say that they are warm, by the name under which they do.
+	warm  map[string][]cluster.Member
 	meter *meter
 	// acknowledged is the latest position that a client has been told of.
 	acknowledged wal.Position
@@ -70,7 +71,7 @@ type node struct {
 	// These belong to the world's lock.
 	rank                  []cluster.Member
 	suspects              map[cluster.Member]bool
-	advertised            bool
+	advertised            map[string]bool
 	nextHint, pausedUntil time.Duration
 }
 
@@ -80,7 +81,7 @@ func inFleet(t *testing.T, servers, directReads int, story func(*fleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{
 			world:       &world{t: t, seed: uint64(*first), begun: time.Now(), dir: t.TempDir(), bucket: buckettest.NewMemory()},
-			directReads: directReads, nodes: map[cluster.Member]*node{}, meter: newMeter(),
+			directReads: directReads, nodes: map[cluster.Member]*node{}, warm: map[string][]cluster.Member{}, meter: newMeter(),
 		}
 		for i := range servers {
 			f.members = append(f.members, cluster.Member{Name: fmt.Sprint("s", i)})
@@ -101,7 +102,7 @@ func (f *fleet) start(m cluster.Member) {
 	n := &node{
 		fleet: f, Member: m, zone: slices.Index(f.members, m) % zones, disk: must(os.MkdirTemp(f.dir, m.Name)),
 		handlers: map[string]handler{}, calls: map[string]func(context.Context, cluster.Member, []byte) ([]byte, error){},
-		rank: f.members, suspects: map[cluster.Member]bool{},
+		rank: f.members, suspects: map[cluster.Member]bool{}, advertised: map[string]bool{},
 	}
 	n.alive, n.kill = context.WithCancel(context.Background())
 	n.Handle(pingCall, func(context.Context, cluster.Member, []byte) ([]byte, error) { return nil, nil })
