@@ -47,6 +47,7 @@ type keeper struct {
 	isRunning atomic.Bool
 
 	// The rest belongs to run.
+	begun     time.Time
 	held      map[keptStep]func()
 	heldBytes int64
 	failed    map[*blocks.File]time.Time
@@ -107,6 +108,7 @@ func (k *keeper) startIfDue() {
 func (k *keeper) run(ctx context.Context) {
 	peers := k.set.config.Peers
 	k.held, k.failed = map[keptStep]func(){}, map[*blocks.File]time.Time{}
+	k.begun = time.Now()
 	defer k.letGo(nil)
 	isReady := false
 	defer func() {
@@ -155,7 +157,7 @@ func (k *keeper) holdMore(ctx context.Context) (isComplete bool, err error) {
 			plan.add(layer.blocks, layer.holding, 0, d.Link.Size, plan.roomBytes/2)
 		}
 	}
-	plan.addPacks(v.packs.stored)
+	plan.addPacks(v.packs.stored, k.isUnsettled)
 	k.letGo(plan.owners)
 	maps.DeleteFunc(k.failed, func(_ *blocks.File, at time.Time) bool { return time.Since(at) > keepRetryPause })
 	steps := 0
@@ -181,6 +183,11 @@ func (k *keeper) holdMore(ctx context.Context) (isComplete bool, err error) {
 		}
 	}
 	return err == nil, err
+}
+
+// isUnsettled is true of a small pack that a repack has just made. The next is likely to replace it, so its entries are read only as loans need them.
+func (k *keeper) isUnsettled(p *storedPack) bool {
+	return p.Repacked && p.Link.Size <= youngPackBytes && p.since.After(k.begun) && time.Since(p.since) < settleTime
 }
 
 func (k *keeper) letGo(but map[keptStep]*holding) {
@@ -227,7 +234,7 @@ func (p *keepPlan) add(file *blocks.File, owner *holding, start, end, limitBytes
 }
 
 // addPacks takes the rows and hash tables, and then the entries, of the newest first. It leaves out large blobs.
-func (p *keepPlan) addPacks(stored []*localPack) {
+func (p *keepPlan) addPacks(stored []*localPack, isUnsettled func(*storedPack) bool) {
 	packs := slices.DeleteFunc(slices.Clone(stored), func(l *localPack) bool {
 		return !l.file.IsOpen() || l.stored.LargeBlobs || l.file.HasEntriesInTail()
 	})
@@ -237,6 +244,8 @@ func (p *keepPlan) addPacks(stored []*localPack) {
 		indexBytes -= p.add(l.stored.head, l.holding, l.file.Size()-l.file.IndexBytes(), end, indexBytes)
 	}
 	for _, l := range slices.Backward(packs) {
-		p.add(l.stored.head, l.holding, 0, l.file.Size()-l.file.IndexBytes(), p.roomBytes)
+		if !isUnsettled(l.stored) {
+			p.add(l.stored.head, l.holding, 0, l.file.Size()-l.file.IndexBytes(), p.roomBytes)
+		}
 	}
 }

@@ -84,6 +84,19 @@ The two hedges cannot be told apart, so we took the one that sends fewer calls.
 - That the base of an offset delta could be found by its id. If an older pack had it too, the wrong row was lent.
 - That a depth-1 clone should be rehearsed. That took the keeper 50 ms, mostly to select from the snapshot pack. A clone now borrows a level of folders at a time.
 
+## A new repack is left to settle
+
+`TestFleet` failed with 304.5 MB between peers in its last phase, where 301.2 are allowed. Six keepers read all of each repack's output, of about 5 MB, through its owners. That was 40 MB each time.
+A keeper now holds only the index of a repacked pack of up to 32 MiB that has come since it began, for the first 30 s, as a whole copy does. Loans read the entries that they need.
+
+| MB between peers in the last phase | seed 0 | seed 1 | seed 2 |
+|---|--:|--:|--:|
+| before | 285 to 308 | 276 | 297 |
+| after | 256 | 236 | 253 |
+
+The first loan of such an entry now waits for its block, and a pack that lasts is still read, later. The full-size run was made before this change, so that cost is not measured.
+The simulated fleet also mixed up the names under which servers are warm. Each server took itself for a keeper, and one that stopped keeping left the tree. Mending that alone did not make room.
+
 ## What is left
 
 - A push that replaces a file without a delta needs a second call, for the old row. The keeper could work that out from the deltas of the trees.
