@@ -63,6 +63,8 @@ The simulated fleet had 72 servers on nine links, 45 pushes a second, keepers, a
 
 The 372 is mostly one second, which we did not trace. So these runs show no gain from the keys by themselves. An earlier pair of 45 s gave 296 before and 211 with both. That history has no large hash table, so only a test shows the fourth change.
 
+[At full size](../measurements/the-tail-at-full-size.md#the-targets) a restart with these changes was slower than the one that was traced, under more load and with a starved machine. So they have shown no gain there.
+
 ## Not done
 
 - A new base of the snapshot pack still reaches all servers at once. Clones wait for it, and so do loans until the keepers have read it.

@@ -12,6 +12,7 @@
 
   In a model of 40 servers, 200 reads a second became 534 requests, of which 80 were pings. Each server had 47 open, which would be 19,000 for 400. The store's queue grew to 68 s, where it need only have been 9.
   Rival committers add writes and listings, which the model lacks. We could not count those: the store's and the fronts' logs of those minutes were not kept.
-- **Not the cause:** The model gives the same on 81d06a91. But the real collapse began in a burst that [spent saved reads](../../decisions/bursts-read-directly.md), and so asked the store for up to two fifths more. That may have tipped it over, and has been removed.
+- **Not the cause:** The model gives the same on 81d06a91. But the real collapse began in a burst that [spent saved reads](../../decisions/bursts-read-directly.md), and so asked the store for up to two fifths more. That has been removed, and the storm came without it too.
+- **Again:** [Twice more](../../measurements/the-tail-at-full-size.md#the-rig), when that store lost 30 to 50% of its processors: at 750 pushes a second, and at the reference load. The last was without the saved reads, and lasted the nine minutes until we stopped it. 81d06a91's runs never had so slow a store.
 - **Left:** All of it. A fix needs one budget for a server's repeats, pings and reads of one index, which shrinks while none is answered. It must still pass an outage of 5 s unnoticed, which is what those repeats are for. That was too large for the end of a session.
 - **Test:** `TestFleetRecoversSoonAfterASlowStore` in `log/confirm` is expected to fail.
