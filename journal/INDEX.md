@@ -1153,6 +1153,7 @@
 1. [A newcomer fought the committer of a crowd whenever one swap was late](bugs/fixed/newcomer-fights-a-late-committer.md)
 1. [A test's bucket of format 4 outlived the retention window](bugs/fixed/old-bucket-outlived-its-window.md)
 1. [A test of pings' connections depended on the machine's speed](bugs/fixed/ping-test-had-a-deadline.md)
+1. [The builds with planted bugs stayed in Go's cache](bugs/fixed/planted-bugs-fill-the-build-cache.md)
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
 1. [Two planted bugs were caught only by luck](bugs/fixed/rare-planted-bugs.md)
 1. [A release did not name its commit](bugs/fixed/release-has-no-commit.md)
@@ -1165,6 +1166,7 @@
 1. [A test that pauses at every step could miss the swap that ends a collection](bugs/fixed/steps-counted-in-either-order.md)
 1. [The README's command for the tests could fail for its total time alone](bugs/fixed/test-command-runs-out-of-time.md)
 1. [A test damaged a file in a way that the race detector took for a race](bugs/fixed/test-damages-a-layer-unlocked.md)
+1. [The test of shared reads of a pin failed by chance](bugs/fixed/test-of-shared-pin-reads-fails-by-chance.md)
 1. [A test's proxy cut off a push's answer now and then](bugs/fixed/test-proxy-cuts-answers.md)
 1. [A test replaced a server's bucket while its committer was using it](bugs/fixed/test-replaces-a-bucket-in-use.md)
 1. [Tests of unsent bodies, and of the cluster, could fail after a stall](bugs/fixed/tests-after-a-stall.md)

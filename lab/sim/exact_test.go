@@ -151,6 +151,9 @@ func buildExact(dir string, edits []gotool.Edit, flags ...string) (binary string
 	binary = filepath.Join(dir, "sim.test")
 	build := exec.Command("go", append([]string{"test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlay, "-o", binary}, flags...)...)
 	build.Env = append(os.Environ(), "GOROOT="+goRoot())
+	if *thorough { // The builds with planted bugs would leave gigabytes in the user's cache.
+		build.Env = append(build.Env, "GOCACHE="+filepath.Join(workshop, "cache"))
+	}
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}

@@ -166,6 +166,8 @@ func TestForkerOnAGenerationsPinPausedAtEveryStep(t *testing.T) {
 	})
 }
 
+// A fork reads its pin before its swap and after it. Of those that come while a read is under way, all share the next one.
+// So each of the two takes two reads at most, however the forks are scheduled, if all come within one read.
 func TestForksThatAreMadeTogetherShareTheReadsOfTheirPin(t *testing.T) {
 	const forks = 40
 	inWorld(t, func(w *world) {
@@ -176,6 +178,7 @@ func TestForksThatAreMadeTogetherShareTheReadsOfTheirPin(t *testing.T) {
 		s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 			if call.Key == pin.Key() {
 				reads.Add(1)
+				time.Sleep(100 * time.Millisecond)
 			}
 			time.Sleep(10 * time.Millisecond)
 			return apply()
@@ -185,7 +188,7 @@ func TestForksThatAreMadeTogetherShareTheReadsOfTheirPin(t *testing.T) {
 			making.Go(func() { must(0, s.tryFork(w.Context(), nthFork(i), born)) })
 		}
 		making.Wait()
-		if reads.Load() > forks/8 {
+		if reads.Load() > 2+2 {
 			t.Errorf("%d forks made %d requests for their pin", forks, reads.Load())
 		}
 	})
