@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
@@ -29,10 +27,15 @@ func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
 			return strings.Contains(r.URL.Path, "/lfs/")
 		})
 		w.fails("LFS", "mirror", "acme/web", target.url, "--push")
-		return strings.Contains(work.Git("ls-remote", target.dir), "heads/main")
+		copied := work.Git("ls-remote", target.dir)
+		if strings.Contains(copied, "heads/art") {
+			t.Errorf("after a %d, art was copied without its LFS object", status)
+		}
+		return strings.Contains(copied, "heads/main")
 	}
-	if !getsMain(http.StatusUnprocessableEntity) {
-		t.Fatal("a 422 held back main, which needs no LFS object")
+	for _, status := range []int{http.StatusForbidden, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity, http.StatusInsufficientStorage} {
+		if !getsMain(status) {
+			t.Errorf("a %d held back main, which needs no LFS object", status)
+		}
 	}
-	knownbug.ShowsIf(t, "forbidden-lfs-upload-stops-a-mirror", !getsMain(http.StatusForbidden), "main was not copied")
 }

@@ -13,7 +13,10 @@ import (
 	"strings"
 )
 
-var tracedRefusal = regexp.MustCompile(`trace git-lfs: HTTP: (200|404|405|413|422|501)$`)
+var tracedRefusal = regexp.MustCompile(`trace git-lfs: HTTP: (200|403|404|405|413|422|501|507)$`)
+
+// errTransferRefused marks a host that took a batch, and then had no leave or no room for an object of it.
+var errTransferRefused = errors.New("the transfer was refused")
 
 // runLFS adds to a failure the status of the host's last refusal. Git LFS prints a host's own message in place of that.
 func (r gitRemote) runLFS(ctx context.Context, args []string) error {
@@ -27,7 +30,7 @@ func (r gitRemote) runLFS(ctx context.Context, args []string) error {
 	for lines := bufio.NewScanner(io.NewSectionReader(trace, 0, math.MaxInt64)); lines.Scan(); {
 		if match := tracedRefusal.FindStringSubmatch(lines.Text()); match != nil {
 			seen[match[1]] = true
-			if match[1] != "200" {
+			if !slices.Contains([]string{"200", "403", "507"}, match[1]) {
 				status = match[1]
 			}
 		}
@@ -37,6 +40,8 @@ func (r gitRemote) runLFS(ctx context.Context, args []string) error {
 		return fmt.Errorf("%s refused an LFS object (HTTP 422)", r.shown)
 	case err != nil && seen["200"] && strings.Contains(err.Error(), "batch response: "): // It speaks Git LFS, and the status may be an object's.
 		return err
+	case err != nil && seen["200"] && (seen["403"] || seen["507"]):
+		return fmt.Errorf("%w\n(%w)", err, errTransferRefused)
 	case err == nil, status == "", status == "404" && strings.Contains(err.Error(), "Repository or object not found"):
 		return err
 	}

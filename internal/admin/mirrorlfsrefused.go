@@ -24,7 +24,7 @@ func refusesAnObject(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return slices.Contains([]int{http.StatusForbidden, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, refusal.Refusal().Status)
 	}
-	return errors.Is(err, errNotServed) || (err != nil && refusalByLFS.MatchString(err.Error()))
+	return errors.Is(err, errNotServed) || errors.Is(err, errTransferRefused) || (err != nil && refusalByLFS.MatchString(err.Error()))
 }
 
 // sendLFS leaves in objects only those that the target has taken. A cut-over fails for any other.
