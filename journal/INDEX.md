@@ -229,7 +229,6 @@
 1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
 1. [An erased repository's LFS object stays in the bucket for a fork that never had it](bugs/open/erased-repositorys-lfs-object-is-pinned.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
-1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/open/forbidden-lfs-upload-stops-a-mirror.md)
 1. [A fork takes 29 s to be refused while the store's writes fail](bugs/open/fork-outlasts-an-outage.md) (partly fixed)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
@@ -238,7 +237,6 @@
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
 1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
-1. [A webhook whose host resolves to a private address is accepted, and gets nothing](bugs/open/hook-to-a-private-name-is-silent.md)
 1. [One hung connection fails a fork, an undelete or a change of limits](bugs/open/hung-connection-fails-a-fork.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
@@ -912,6 +910,7 @@
 1. [A new copy or mirror waited for a mistyped host for ever](bugs/fixed/follow-waits-for-a-mistyped-host.md)
 1. [A following mirror exited if its source restarted in the first pass](bugs/fixed/follower-exits-when-its-source-restarts.md)
 1. [A mirror suspended an owner that had finished moving](bugs/fixed/follower-suspends-an-owner-that-has-moved.md)
+1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/fixed/forbidden-lfs-upload-stops-a-mirror.md)
 1. [An idle fork was merged for ever](bugs/fixed/fork-merges-for-ever.md)
 1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
@@ -933,6 +932,7 @@
 1. [A hiccup of the store turned off a server's refusals for a minute](bugs/fixed/hiccup-turns-off-overload-refusals.md)
 1. [The history of a branch with many landings could not be listed](bugs/fixed/history-of-many-landings.md)
 1. [An erased repository's empty `hooks/` keys outlast sweeps](bugs/fixed/hook-markers-outlast-sweeps.md)
+1. [A webhook whose host resolves to a private address is accepted, and gets nothing](bugs/fixed/hook-to-a-private-name-is-silent.md)
 1. [A backup with one large merge could not be imported](bugs/fixed/import-large-merge.md)
 1. [An import could not bring its alias pair if another new ref had a namesake](bugs/fixed/import-of-an-alias-fails-beside-an-unrelated-tag.md)
 1. [An import made parts that it did not need, and gave up on a folder that had moved](bugs/fixed/import-parts-needless-or-missing.md)

@@ -83,6 +83,9 @@ func (c *listHooksCommand) Run(ctx context.Context) error {
 			if err := c.print(h, "%s %s %s", h["id"], h["repos"], h["url"]); err != nil {
 				return err
 			}
+			if problem, ok := h["problem"]; ok {
+				progress(fmt.Sprintf("Hook %s: %s.", h["id"], problem))
+			}
 		}
 		return err
 	})

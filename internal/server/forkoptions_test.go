@@ -48,7 +48,7 @@ func TestForkHasItsSettingsAndHooksFromItsFirstEntry(t *testing.T) {
 		}
 		cold := s.start()
 		hooks := decoded[api.Hooks](cold.do("GET "+apiOf(child)+"/hooks", ""))
-		if len(hooks.Hooks) != 2 || hooks.Hooks[1] != made.Hooks[1].Hook || hooks.Position != 1 {
+		if len(hooks.Hooks) != 2 || hooks.Hooks[1].Hook != made.Hooks[1].Hook || hooks.Position != 1 {
 			t.Errorf("the hooks are %+v; want %+v", hooks, made.Hooks)
 		}
 		if markers := must(s.bucket.List(t.Context(), child.HookKey(""), "", 10)); len(markers) != 2 {

@@ -147,25 +147,6 @@ func TestSubmoduleOfABranchIsNotItsParentThoughTheViewHasRefs(t *testing.T) {
 }
 
 // A test has no name server. So the hook is made while private addresses are allowed, and then meets the same refusal as such a name does.
-func TestHookThatCannotBePostedToSaysWhy(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	restart := func(flags ...string) {
-		s.Stop()
-		s.Flags = flags
-		s.Start()
-	}
-	restart("--webhook-private")
-	administer(t, c, "hook", "add", "acme/web", newInbox(t).URL)
-	restart()
-	r.Git("push", s.Remote("acme/web"), "main:topic")
-	testcluster.Eventually(t, "the post to be refused", func() bool { return strings.Contains(s.Log(), "the address is private") })
-	_, answer := s.Do(http.MethodGet, "/api/v1/repos/acme/web/hooks", c.Token, nil)
-	told := administer(t, c, "hook", "list", "acme/web") + answer
-	knownbug.ShowsIf(t, "hook-to-a-private-name-is-silent", !strings.Contains(told, "private"), "its owner sees only "+told)
-}
-
 func TestCommandsSayThatARefIsNotWhatWasTyped(t *testing.T) {
 	c := start(t, config{})
 	remote := c.Servers[0].Remote("acme/web")

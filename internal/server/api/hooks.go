@@ -2,9 +2,14 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"net/http"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/internal/server/webhook"
@@ -14,6 +19,8 @@ const (
 	maxURLBytes    = 2048
 	minSecretBytes = 16
 	maxSecretBytes = 256
+	// lookupTime bounds all the lookups of one listing.
+	lookupTime = 2 * time.Second
 )
 
 // A NewHook asks for a repository's events to be sent to a URL.
@@ -33,10 +40,16 @@ type Hook struct {
 	Pending bool         `json:"pending"`
 }
 
+// A ListedHook has a Problem if it is pending, and nothing can be posted to it.
+type ListedHook struct {
+	Hook
+	Problem string `json:"problem,omitempty"`
+}
+
 // Hooks is all of a repository's webhooks.
 type Hooks struct {
 	Position wal.Position `json:"position"`
-	Hooks    []Hook       `json:"hooks"`
+	Hooks    []ListedHook `json:"hooks"`
 }
 
 // A CreatedHook is the only answer that shows a secret.
@@ -100,12 +113,40 @@ func createHook(x *exchange) error {
 	return x.reply(http.StatusCreated, CreatedHook{verdict.Position, created, secret})
 }
 
+// findProblems takes the URLs of some hooks, by their Problem. It sets that if nothing can be posted there.
+func (x *exchange) findProblems(urls map[*string]string) {
+	if x.PrivateHooks || len(urls) == 0 {
+		return
+	}
+	cost.Of(x.ctx).Pause()
+	ctx, cancel := context.WithTimeout(x.ctx, lookupTime)
+	defer cancel()
+	var lookups errgroup.Group
+	lookups.SetLimit(wal.MaxHooks)
+	for problem, address := range urls {
+		lookups.Go(func() error {
+			if target := webURL(address); target != nil && webhook.HasNoPublicAddress(ctx, target.Hostname()) {
+				*problem = "nothing is posted, since its host is private or unknown: use a public one, or have the servers started with --webhook-private"
+			}
+			return nil
+		})
+	}
+	_ = lookups.Wait()
+}
+
 func listHooks(x *exchange) error {
 	return x.browse(func(r *browse.Repository) error {
-		answer := Hooks{r.Now.Position, []Hook{}}
+		answer := Hooks{r.Now.Position, []ListedHook{}}
 		for _, h := range r.Now.OwnHooks() {
-			answer.Hooks = append(answer.Hooks, Hook{h.ID, h.URL, h.Pattern, h.Cursor, h.Cursor < r.Now.Changed})
+			answer.Hooks = append(answer.Hooks, ListedHook{Hook: Hook{h.ID, h.URL, h.Pattern, h.Cursor, h.Cursor < r.Now.Changed}})
 		}
+		problems := map[*string]string{}
+		for i, h := range answer.Hooks {
+			if h.Pending {
+				problems[&answer.Hooks[i].Problem] = h.URL
+			}
+		}
+		x.findProblems(problems)
 		return x.reply(http.StatusOK, answer)
 	})
 }

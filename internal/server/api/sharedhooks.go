@@ -35,6 +35,8 @@ type SharedHook struct {
 	Secret string `json:"secret,omitempty"`
 	// Unheard counts the servers that did not confirm a deletion.
 	Unheard int `json:"unheard,omitempty"`
+	// Problem is set only in a listing.
+	Problem string `json:"problem,omitempty"`
 }
 
 // SharedHooks is those that a token may administer.
@@ -144,6 +146,11 @@ func listSharedHooks(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	problems := map[*string]string{}
+	for i, h := range own {
+		problems[&own[i].Problem] = h.URL
+	}
+	x.findProblems(problems)
 	return x.reply(http.StatusOK, SharedHooks{position, own})
 }
 

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/http"
@@ -46,6 +47,16 @@ func IsPlainlyPrivate(host string) bool {
 		return !public(address)
 	}
 	return strings.HasSuffix("."+strings.ToLower(strings.TrimSuffix(host, ".")), ".localhost")
+}
+
+// HasNoPublicAddress reports whether it is certain that nothing would be posted to a host. It does not tell a private
+// name from one that does not exist, so a tenant learns nothing of the operator's names.
+func HasNoPublicAddress(ctx context.Context, host string) bool {
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if failure, ok := errors.AsType[*net.DNSError](err); ok {
+		return failure.IsNotFound
+	}
+	return err == nil && !slices.ContainsFunc(addresses, public)
 }
 
 // newClient judges the address that is about to be dialled, since a name can

@@ -1,9 +1,0 @@
-# One LFS upload that gets 403 stops `mirror --push` for every ref
-
-2027-01-09. **Open.** Class: broken promise.
-
-- **Found by:** An independent reading of [an earlier fix](../fixed/refused-lfs-upload-counts-as-sent.md), whose entry admitted it.
-- **Showed:** A side branch had an LFS object, whose upload the other host answered with 403. The pass failed, and `main` was not copied. With 422 it was. The manual says that a refused object holds back the refs that need it.
-- **Cause:** Of an upload's statuses, only 413 and 422 count as the refusal of one object.
-- **Left:** Nothing was tried. A 403 or a 507 can also be about every object, and each would then be sent by itself.
-- **Test:** `TestForbiddenLFSUploadHoldsBackNoOtherRef` in `internal/admin` is expected to fail.
