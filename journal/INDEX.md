@@ -200,11 +200,6 @@
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
 1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
 
-#### Security
-
-1. [A fork from before the collection serves the LFS objects of a dropped value](bugs/open/early-fork-serves-a-dropped-lfs-object.md)
-1. [A rebuilt table of LFS objects shows an upload to which another subject had pointed](bugs/open/rebuilt-lfs-table-confirms-an-upload.md)
-
 #### Crash or hang
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
@@ -227,7 +222,6 @@
 1. [A seal that is too costly is left out](bugs/open/costly-seal-is-skipped.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
-1. [An erased repository's LFS object stays in the bucket for a fork that never had it](bugs/open/erased-repositorys-lfs-object-is-pinned.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
 1. [A fork takes 29 s to be refused while the store's writes fail](bugs/open/fork-outlasts-an-outage.md) (partly fixed)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
@@ -674,6 +668,7 @@
 1. [What a mirror had dropped was readable after an undelete, and its LFS objects always were](bugs/fixed/dropped-values-are-not-all-withheld.md)
 1. [What a mirror's source had removed stayed readable for good](bugs/fixed/dropped-values-stay-readable.md)
 1. [A ref that had a protected ref's short name before the protection was still taken for it](bugs/fixed/earlier-namesake.md)
+1. [A fork from before the collection serves the LFS objects of a dropped value](bugs/fixed/early-fork-serves-a-dropped-lfs-object.md)
 1. [An empty flag was taken for an absent one](bugs/fixed/empty-flag-means-everything.md)
 1. [An empty list allowed everything](bugs/fixed/empty-list.md)
 1. [A former name gets no ban once it has been erased](bugs/fixed/erased-former-name-gets-no-ban.md)
@@ -748,6 +743,7 @@
 1. [A landing that waited for its turn was applied after its token's key had been removed](bugs/fixed/queued-landing-outlives-key.md)
 1. [A lifetime in quotes made a token that lasted for centuries](bugs/fixed/quoted-lifetime-lasts-centuries.md)
 1. [A slow reader could keep a secret from being purged](bugs/fixed/reader-delays-purge.md)
+1. [A rebuilt table of LFS objects shows an upload to which another subject had pointed](bugs/fixed/rebuilt-lfs-table-confirms-an-upload.md)
 1. [A token whose key had been removed went on working in the requests that it held open](bugs/fixed/removed-key-keeps-working.md)
 1. [A sweep deleted a stop of LFS uploads that had just been renewed](bugs/fixed/renewed-stop-swept.md)
 1. [A second purge exited 0 where the first had warned](bugs/fixed/repeated-purge-drops-its-warning.md)
@@ -893,6 +889,7 @@
 1. [A peer said that it had written an earlier build's list of files in use, and had not](bugs/fixed/earlier-builds-list-not-written.md)
 1. [An early refusal closed its connection without saying so](bugs/fixed/early-answer-closes-unannounced.md)
 1. [Deletions that delete nothing are logged past every limit](bugs/fixed/empty-deletions-pass-limits.md)
+1. [An erased repository's LFS object stays in the bucket for a fork that never had it](bugs/fixed/erased-repositorys-lfs-object-is-pinned.md)
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)
 1. [The store's `ExpiredToken` failed pushes and fetches](bugs/fixed/expired-token-fails-requests.md)
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -290,23 +289,50 @@ func TestLFSObjectOfAWithheldValueIsWithheld(t *testing.T) {
 }
 
 func TestForkFromBeforeACollectionLacksTheLFSObjectOfADroppedValue(t *testing.T) {
-	w, work := forgetful(t)
-	work.Git("checkout", "-b", "art")
-	work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "logo.txt": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
-	work.Git("checkout", "main")
-	w.run("mirror", "acme/web", work.Dir)
-	work.Git("branch", "-D", "art")
-	w.run("mirror", "acme/web", work.Dir, "--finish")
-	w.run("repo", "fork", "acme/web", "ann/web")
-	reader := w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})
-	gives := func(repo string) bool {
-		w.collect(repo)
-		w.run("repo", "gc", repo)
-		status, _ := w.c.Servers[0].Do(http.MethodGet, "/"+repo+".git/info/lfs/objects/"+oidOf("logo"), reader, nil)
-		return status == http.StatusOK
+	for _, parent := range []string{"collected", "not collected", "deleted", "reused name", "grandparent"} {
+		t.Run(parent, func(t *testing.T) {
+			w, work := forgetful(t)
+			if parent == "reused name" {
+				w.run("repo", "create", "acme/web")
+				w.run("repo", "delete", "acme/web", "--free-name")
+			}
+			for _, name := range []string{"dropped", "pointed", "branch"} {
+				work.Git("checkout", "-b", name, "main")
+				work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "logo.txt": lfsPointer(name), lfsFile(".git/lfs", name): name})
+			}
+			work.Git("checkout", "main")
+			w.run("mirror", "acme/web", work.Dir)
+			work.Git("branch", "-D", "dropped")
+			pointed := work.ID("pointed").String()
+			work.Git("branch", "-D", "pointed")
+			w.run("mirror", "acme/web", work.Dir, "--finish")
+			if parent == "grandparent" {
+				w.run("repo", "fork", "acme/web", "bob/web")
+				w.run("repo", "fork", "bob/web", "ann/web")
+			} else {
+				w.run("repo", "fork", "acme/web", "ann/web")
+			}
+			work.Git("-c", "core.hooksPath=/dev/null", "push", w.c.Servers[0].Remote("ann/web"), pointed+":refs/heads/mine", ":branch")
+			gives := func(repo, token, content string) bool {
+				status, _ := w.c.Servers[0].Do(http.MethodGet, "/"+repo+".git/info/lfs/objects/"+oidOf(content), token, nil)
+				return status == http.StatusOK
+			}
+			switch parent {
+			case "collected":
+				w.collect("acme/web")
+			case "deleted":
+				w.run("repo", "delete", "acme/web")
+			}
+			w.collect("ann/web")
+			for _, token := range []string{w.c.Token, w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})} {
+				if gives("ann/web", token, "dropped") || !gives("ann/web", token, "pointed") {
+					t.Error("want the fork to give the object to which it has pointed since, and not the other")
+				}
+				if parent != "deleted" && !gives("ann/web", token, "branch") {
+					t.Error("the fork has lost the object of a branch that it has deleted itself")
+				}
+			}
+			w.run("verify", "ann/web")
+		})
 	}
-	if gives("acme/web") {
-		t.Fatal("the parent gives the object")
-	}
-	knownbug.ShowsIf(t, "early-fork-serves-a-dropped-lfs-object", gives("ann/web"), "a reader of the fork gets the object")
 }

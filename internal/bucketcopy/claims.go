@@ -54,24 +54,28 @@ func (n *needs) claims() claims {
 
 // borrowed returns, by owner, the files that the owner's log need not name. After an undelete, some are under the repository's own name.
 func (n *needs) borrowed() map[wal.Repo]wal.FileSet {
-	keys, lfsBefore := wal.SharedKeys(nil, n.KeptPast(), nil), map[wal.Repo]wal.Position{}
+	keys := wal.SharedKeys(nil, n.KeptPast(), nil)
 	replaysFork := n.Log.Forked > n.head.Index.Checkpoint.Position
 	for key := range n.files {
 		if wal.OwnerOf(key) != n.Repo || (replaysFork && wal.KindOf(key) == wal.KindTable) {
 			keys = append(keys, key)
 		}
 	}
+	var ancestors []wal.Ancestor
 	for _, lineage := range jobs.KeptLineages(n.State) {
-		for _, a := range lineage[1:] {
-			keys = append(keys, a.LFSPrefixes()...)
-			lfsBefore[a.Repo] = max(lfsBefore[a.Repo], a.Through+1)
-		}
+		ancestors = append(ancestors, lineage[1:]...)
+	}
+	for _, a := range ancestors {
+		keys = append(keys, a.LFSPrefixes()...)
 	}
 	slices.Sort(keys)
 	byOwner := map[wal.Repo]wal.FileSet{}
 	for _, key := range slices.Compact(keys) {
 		owner := wal.OwnerOf(key)
-		byOwner[owner] = wal.FileSet{Keys: append(byOwner[owner].Keys, key), LFSBefore: lfsBefore[owner]}
+		byOwner[owner] = wal.FileSet{Keys: append(byOwner[owner].Keys, key)}
+	}
+	for owner, files := range byOwner {
+		byOwner[owner] = files.AsForkedFrom(ancestors)
 	}
 	return byOwner
 }
@@ -81,7 +85,7 @@ func (r *repoCopy) writeClaims(ctx context.Context, n *needs) error {
 	group.SetLimit(filesAtOnce)
 	c := n.claims()
 	for key, files := range c.pins {
-		group.Go(func() error { return r.growPin(ctx, key, files) })
+		group.Go(func() error { return r.growPin(ctx, key, files, n.head.Index.Format) })
 	}
 	for key, data := range c.fixed {
 		group.Go(func() error { return r.ensure(ctx, key, func() error { return put(ctx, r.To, key, data) }) })
@@ -95,7 +99,7 @@ type pin struct {
 	files wal.FileSet
 }
 
-func (c *Copier) growPin(ctx context.Context, key string, wanted wal.FileSet) error {
+func (c *Copier) growPin(ctx context.Context, key string, wanted wal.FileSet, level wal.Format) error {
 	value, _ := c.pins.LoadOrStore(key, new(pin))
 	known := value.(*pin)
 	known.mu.Lock()
@@ -112,7 +116,7 @@ func (c *Copier) growPin(ctx context.Context, key string, wanted wal.FileSet) er
 		if err != nil || len(wanted.Without(p.Files).Keys) == 0 {
 			return nil, err
 		}
-		addFiles(&p, wanted)
+		p.Files = p.Files.With(wanted).In(level)
 		return p.Encode(), c.checkMarker(ctx)
 	})
 	if err == nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -97,7 +96,7 @@ func (c *Copier) replaceBadPin(ctx context.Context, name wal.PinName) error {
 				if err != nil {
 					return nil, err
 				}
-				addFiles(&p, n.claims().pins[name.Key()])
+				p.Files = p.Files.With(n.claims().pins[name.Key()]).In(n.head.Index.Format)
 			}
 		}
 		if old == nil && len(p.Files.Keys) == 0 {
@@ -105,9 +104,4 @@ func (c *Copier) replaceBadPin(ctx context.Context, name wal.PinName) error {
 		}
 		return p.Encode(), c.checkMarker(ctx)
 	})
-}
-
-func addFiles(p *wal.Pin, files wal.FileSet) {
-	p.Files.Keys = slices.Compact(slices.Sorted(slices.Values(append(p.Files.Keys, files.Keys...))))
-	p.Files.LFSBefore = max(p.Files.LFSBefore, files.LFSBefore)
 }

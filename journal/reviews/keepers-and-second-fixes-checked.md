@@ -17,7 +17,7 @@ Leads, from reading:
 ## The fixes of wrong answers
 
 Five new bugs were found, all caused by those fixes, and all are fixed: a view that another agent could block, an amended squash, an administrator's push of a withheld value, and two in the refusal under an unsafe lifecycle rule. **Their fixes have had no check of their own.**
-Of three leads, one was fixed, one is a documented change, and one is [open](../bugs/open/early-fork-serves-a-dropped-lfs-object.md). That check struck no faults under load, and dropped no writes.
+Of three leads, one was fixed, one is a documented change, and one was [fixed later](../bugs/fixed/early-fork-serves-a-dropped-lfs-object.md). That check struck no faults under load, and dropped no writes.
 
 It judged seven replaced tests. Five are as strict or stricter, and `TestDoor` is negligibly weaker. `TestPassesFindBytesThatChangedUnderTheirVersion` allows 30 days, where the expected failure wanted the next pass.
 `TestMarkOnAnotherChangeStopsNoLanding`, and the simulated fleet's names of warm servers, were read by someone who did not change them, and are as strict.

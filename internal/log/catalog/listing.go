@@ -72,17 +72,18 @@ func Salvage(ctx context.Context, b bucket.Bucket, lineage []wal.Ancestor) ([]wa
 		return nil, err
 	}
 	stored, err := newReader(b, lineage).listed(ctx, func(key wal.LFSKey) bool { return !lineage[0].LFS.HasPurged(key.OID) })
-	return firstOfEach(lineage[0].LFS, WithListed(keys, stored)), err
+	return firstOfEach(lineage[0].LFS, WithListed(lineage[0].LFS, keys, stored)), err
 }
 
-// WithListed adds those keys of a listing that are not named already. A listing cannot tell that a key is unconfirmed.
-func WithListed(named, listed []wal.LFSKey) []wal.LFSKey {
+// WithListed adds those keys of a listing that are not named already. Only the catalog can tell that one is unconfirmed.
+func WithListed(c wal.Catalog, named, listed []wal.LFSKey) []wal.LFSKey {
 	isNamed := make(map[wal.LFSKey]bool, len(named))
 	for _, key := range named {
 		isNamed[key.Confirmed()] = true
 	}
 	for _, key := range listed {
 		if !isNamed[key] {
+			key.Private.Unconfirmed = slices.ContainsFunc(c.Tables, func(t wal.LFSTable) bool { return t.MayHaveUnconfirmed(key) })
 			named = append(named, key)
 		}
 	}

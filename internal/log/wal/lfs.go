@@ -31,6 +31,8 @@ type Ancestor struct {
 	LFS Catalog `cbor:"110,keyasint,omitzero"`
 	// Copied says that the ancestor's folders need no pin: it had no LFS objects, or they have all been copied.
 	Copied bool `cbor:"120,keyasint,omitempty"`
+	// Dropped, from format 10 on, says whether a mirror had dropped any of its values. It is set only if it had LFS objects.
+	Dropped HadDropped `cbor:"1400,keyasint,omitempty"`
 }
 
 // Lineage returns the repository itself, and then its ancestors. They are where its LFS objects are stored, and are

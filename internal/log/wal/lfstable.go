@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"kedge.dev/kedge/internal/bucket"
@@ -18,6 +20,47 @@ type LFSTable struct {
 	Link  bucket.Link `cbor:"1,keyasint"`
 	Index bucket.Link `cbor:"2,keyasint"`
 	Len   int         `cbor:"3,keyasint"`
+	// Unconfirmed has hashes that cover its unconfirmed keys, which only format 10 has. A listing could not tell them if the table were lost.
+	Unconfirmed []uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// maxUnconfirmed bounds [LFSTable.Unconfirmed].
+const maxUnconfirmed = 128
+
+// covers returns a hash of the key, one of its uploader, and one that all keys have.
+func (k LFSKey) covers() [3]uint64 {
+	return [3]uint64{shortHash(k.String()), shortHash(string(k.Private.Uploader[:])), 0}
+}
+
+// coverUnconfirmed names each key by itself. If they are too many, the uploaders who have most stand for all of theirs.
+func coverUnconfirmed(keys []LFSKey) (hashes []uint64) {
+	byUploader, count := map[uint64][]uint64{}, 0
+	for _, key := range keys {
+		if key.Private.Unconfirmed {
+			covers := key.covers()
+			byUploader[covers[1]] = append(byUploader[covers[1]], covers[0])
+			count++
+		}
+	}
+	if len(byUploader) > maxUnconfirmed {
+		return []uint64{0}
+	}
+	mostFirst := func(a, b uint64) int { return cmp.Or(len(byUploader[b])-len(byUploader[a]), cmp.Compare(a, b)) }
+	for _, uploader := range slices.SortedFunc(maps.Keys(byUploader), mostFirst) {
+		own := byUploader[uploader]
+		if count > maxUnconfirmed {
+			count -= len(own) - 1
+			own = []uint64{uploader}
+		}
+		hashes = append(hashes, own...)
+	}
+	return hashes
+}
+
+// MayHaveUnconfirmed reports whether the table may name a key as unconfirmed.
+func (t LFSTable) MayHaveUnconfirmed(key LFSKey) bool {
+	covers := key.covers()
+	return key.IsPrivate() && slices.ContainsFunc(t.Unconfirmed, func(hash uint64) bool { return slices.Contains(covers[:], hash) })
 }
 
 // An LFSPage is what a table's index says of one page.
@@ -39,7 +82,7 @@ func NewLFSTable(key string, keys []LFSKey) (table LFSTable, data []byte) {
 		data = append(data, page...)
 	}
 	index := seal(magicLFSIndex, pages)
-	table = LFSTable{Index: bucket.NewLink(key, index), Len: len(keys)}
+	table = LFSTable{Index: bucket.NewLink(key, index), Len: len(keys), Unconfirmed: coverUnconfirmed(keys)}
 	table.Index.Offset = int64(len(data))
 	data = append(data, index...)
 	table.Link = bucket.NewLink(key, data)

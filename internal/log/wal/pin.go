@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -16,6 +17,8 @@ type FileSet struct {
 	Keys []string `cbor:"1,keyasint,omitempty"`
 	// LFSBefore bounds the stamps of the objects that it has in those folders.
 	LFSBefore Position `cbor:"2,keyasint,omitempty"`
+	// Earlier, from format 10 on, has a lower bound for some of those folders. It is never changed in place.
+	Earlier map[string]Position `cbor:"4,keyasint,omitempty"`
 	// Generation, unless empty, is a [Repo.GenerationPrefix], or for all generations the [Repo.DataPrefix].
 	// The set has every file under it that a fork can begin with, even those that are yet to be written.
 	Generation string `cbor:"3,keyasint,omitempty"`
@@ -30,13 +33,71 @@ func (f FileSet) Has(key string) bool {
 	return found
 }
 
+// Before bounds the stamps of the objects that it has in one of its folders.
+func (f FileSet) Before(folder string) Position {
+	if earlier, has := f.Earlier[folder]; has {
+		return min(earlier, f.LFSBefore)
+	}
+	return f.LFSBefore
+}
+
+// BoundedBy returns the set with a new bound for each of its folders.
+func (f FileSet) BoundedBy(before func(folder string) Position) FileSet {
+	bounds := map[string]Position{}
+	f.LFSBefore, f.Earlier = 0, nil
+	for _, key := range f.Keys {
+		if IsFolder(key) {
+			bounds[key] = before(key)
+			f.LFSBefore = max(f.LFSBefore, bounds[key])
+		}
+	}
+	if maps.DeleteFunc(bounds, func(_ string, bound Position) bool { return bound == f.LFSBefore }); len(bounds) > 0 {
+		f.Earlier = bounds
+	}
+	return f
+}
+
+// AsForkedFrom bounds each folder by what a fork with some ancestors has of it.
+func (f FileSet) AsForkedFrom(ancestors []Ancestor) FileSet {
+	return f.BoundedBy(func(folder string) (bound Position) {
+		for _, a := range ancestors {
+			if slices.Contains(a.LFSPrefixes(), folder) {
+				bound = max(bound, a.Through+1)
+			}
+		}
+		return bound
+	})
+}
+
+// In returns the least set that has f, and that a format can store.
+func (f FileSet) In(format Format) FileSet {
+	if format < Format10 {
+		f.Earlier = nil
+	}
+	return f
+}
+
+// With returns f and what another set lists.
+func (f FileSet) With(other FileSet) FileSet {
+	both := f
+	both.Keys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.Keys, other.Keys))))
+	return both.BoundedBy(func(folder string) (bound Position) {
+		for _, set := range []FileSet{f, other} {
+			if set.Has(folder) {
+				bound = max(bound, set.Before(folder))
+			}
+		}
+		return bound
+	})
+}
+
 // privateKinds are those that only their own log uses, while its repository lives.
 var privateKinds = []Kind{KindPage, KindManifest, KindMemory, KindHistory, KindReceipts, KindRollup}
 
 // Without returns what f lists, and another set lacks.
 func (f FileSet) Without(other FileSet) FileSet {
 	f.Keys = slices.DeleteFunc(slices.Clone(f.Keys), func(key string) bool {
-		return other.Has(key) && (!IsFolder(key) || f.LFSBefore <= other.LFSBefore)
+		return other.Has(key) && (!IsFolder(key) || f.Before(key) <= other.Before(key))
 	})
 	return f
 }

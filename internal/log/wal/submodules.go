@@ -50,7 +50,7 @@ type SubmoduleScan struct {
 	Tips map[string]git.ID `cbor:"3,keyasint,omitempty"`
 }
 
-func submoduleHash(text string) uint64 {
+func shortHash(text string) uint64 {
 	sum := sha256.Sum256([]byte(text))
 	return binary.BigEndian.Uint64(sum[:])
 }
@@ -62,11 +62,11 @@ func (n SubmoduleNames) index(name uint64) int {
 // Add notes a branch's names, as far as there is room, and reports whether any now lists the branch.
 func (n *SubmoduleNames) Add(branch string, names []string) (listed bool) {
 	for _, name := range names {
-		hash := submoduleHash(name)
+		hash := shortHash(name)
 		if i := n.index(hash); i >= 0 {
-			listed = (*n)[i].addBranch(submoduleHash(branch)) || listed
+			listed = (*n)[i].addBranch(shortHash(branch)) || listed
 		} else if len(*n) < maxSubmodules {
-			*n = append(*n, Submodule{Name: hash, Branches: []uint64{submoduleHash(branch)}})
+			*n = append(*n, Submodule{Name: hash, Branches: []uint64{shortHash(branch)}})
 			listed = true
 		}
 	}
@@ -136,7 +136,7 @@ func (n SubmoduleNames) withinBound() SubmoduleNames {
 
 // Has reports whether some branch has a name. Unless that is certain, it is the last that was known.
 func (s Submodules) Has(name string) (has, certain bool) {
-	if i := s.Names.index(submoduleHash(name)); i >= 0 {
+	if i := s.Names.index(shortHash(name)); i >= 0 {
 		return true, len(s.Names[i].Branches) > 0
 	}
 	return false, s.Complete
@@ -177,7 +177,7 @@ func (s *State) noteSubmodules(e *Entry) {
 		}
 	case e.Push != nil:
 		record.Never = record.Never && !e.Push.BringsSubmodules && len(e.Push.Submodules) == 0
-		record.update(e.Push, submoduleHash(e.Actor+"\x00"+e.Agent))
+		record.update(e.Push, shortHash(e.Actor+"\x00"+e.Agent))
 	}
 }
 
@@ -187,7 +187,7 @@ func (s *Submodules) update(p *Push, writer uint64) {
 	}
 	changed := make(map[uint64]bool, len(p.Updates))
 	for _, u := range p.Updates {
-		changed[submoduleHash(u.Name)] = true
+		changed[shortHash(u.Name)] = true
 	}
 	s.Names = s.Names.without(changed).merge(p.Submodules.without(nil), writer)
 }
@@ -203,7 +203,7 @@ func (scan *SubmoduleScan) apply(s *State) error {
 		if err != nil {
 			return err
 		}
-		moved[submoduleHash(name)] = ref.ID != id
+		moved[shortHash(name)] = ref.ID != id
 	}
 	known := slices.DeleteFunc(slices.Clone(s.Submodules.Names), func(m Submodule) bool { return len(m.Branches) == 0 })
 	s.Submodules.Names = known.without(nil).merge(scan.Names.without(moved), 0)

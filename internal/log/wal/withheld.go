@@ -64,3 +64,12 @@ func (f *Facts) ForkDepth() ForkDepth {
 	}
 	return depth
 }
+
+// HadDropped tells a fork whether its catalog may name objects that an ancestor had yet to withhold. Zero does not say.
+type HadDropped uint8
+
+// The values are stored, so they are fixed.
+const (
+	NoneDropped HadDropped = iota + 1
+	SomeDropped
+)

@@ -105,7 +105,7 @@ func (s *Service) Charge(ctx context.Context, repo wal.Repo, claims []Claim, unu
 	keeps := func(c Claim) func(bucket.Info) bool {
 		return func(o bucket.Info) bool {
 			if k, isLFS := repo.ParseLFSKey(o.Key); isLFS {
-				return c.Files.Has(k.LFSPrefix()) && k.Stamp < c.Files.LFSBefore
+				return c.Files.Has(k.LFSPrefix()) && k.Stamp < c.Files.Before(k.LFSPrefix())
 			}
 			return c.Files.Has(o.Key)
 		}

@@ -326,6 +326,11 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 		for i := range fork.Ancestors {
 			fork.Ancestors[i].Copied = true
 		}
+	} else if f.parent.Replica.Format() >= wal.Format10 {
+		fork.Ancestors[0].Dropped = wal.NoneDropped
+		if snap.Dropped.From != 0 {
+			fork.Ancestors[0].Dropped = wal.SomeDropped
+		}
 	}
 	return fork, nil
 }

@@ -52,7 +52,7 @@ func isDamage(err error) bool {
 
 // swap stores p in place of the version that it was made from. If that has been replaced, it returns errOvertaken.
 func (s *Service) swap(ctx context.Context, p *pin, state wal.PinState) (err error) {
-	p.State = state
+	p.State, p.Files = state, p.Files.In(s.Replicas.Format())
 	p.info.Version, err = s.Bucket.Swap(ctx, p.name.Key(), p.info.Version, p.Encode())
 	if errors.Is(err, bucket.ErrUnanswered) {
 		s.Replicas.DoubtWritable()

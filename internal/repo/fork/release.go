@@ -158,7 +158,7 @@ type tally struct {
 
 	mu        sync.Mutex
 	keys      map[string]bool
-	lfsBefore wal.Position
+	lfsBefore map[string]wal.Position
 	users     int
 	unknown   bool
 }
@@ -169,8 +169,10 @@ func (t *tally) add(a answer) {
 	defer t.mu.Unlock()
 	for _, key := range files.Keys {
 		t.keys[key] = true
+		if wal.IsFolder(key) {
+			t.lfsBefore[key] = max(t.lfsBefore[key], files.Before(key))
+		}
 	}
-	t.lfsBefore = max(t.lfsBefore, files.LFSBefore)
 	t.users += min(1, len(files.Keys))
 	t.unknown = t.unknown || a.unknown
 }
@@ -182,12 +184,13 @@ func (t *tally) isAll() bool {
 }
 
 func (t *tally) files() wal.FileSet {
-	return wal.FileSet{Keys: slices.Sorted(maps.Keys(t.keys)), LFSBefore: min(t.lfsBefore, t.pin.Files.LFSBefore)}
+	files := wal.FileSet{Keys: slices.Sorted(maps.Keys(t.keys))}
+	return files.BoundedBy(func(folder string) wal.Position { return min(t.lfsBefore[folder], t.pin.Files.Before(folder)) })
 }
 
 // survey returns what the members of a pin use of it, if that is less than all. It removes those that use nothing.
 func (r releaser) survey(ctx context.Context, p pin) (needed wal.FileSet, fewer bool, _ error) {
-	t := &tally{pin: p, keys: map[string]bool{}}
+	t := &tally{pin: p, keys: map[string]bool{}, lfsBefore: map[string]wal.Position{}}
 	askMember := func(o bucket.Info) error {
 		m, ok := p.name.ParseMemberKey(o.Key)
 		if !ok {

@@ -224,7 +224,7 @@ func (p pinner) safe(ctx context.Context, snap *replica.Snapshot, want wal.FileS
 		open = snap.Repo.GenerationPrefix(snap.Generation)
 	}
 	held := heldFor(snap.Log.Holds, p.heldFor)
-	safe = wal.FileSet{LFSBefore: want.LFSBefore}
+	safe = wal.FileSet{LFSBefore: want.LFSBefore, Earlier: want.Earlier}
 	for _, key := range want.Keys {
 		inUse := uses[snap.Repo].Has(key)
 		if !inUse && !held.Has(key) && (open == "" || !strings.HasPrefix(key, open)) {

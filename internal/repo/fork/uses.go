@@ -23,13 +23,7 @@ func usageOf(keys []string, ancestors []wal.Ancestor) usage {
 		for n < len(keys) && strings.HasPrefix(keys[n], prefix) {
 			n++
 		}
-		files := wal.FileSet{Keys: keys[:n:n]}
-		for _, a := range ancestors {
-			if a.Repo == owner && !a.Copied {
-				files.LFSBefore = max(files.LFSBefore, a.Through+1)
-			}
-		}
-		u[owner], keys = files, keys[n:]
+		u[owner], keys = wal.FileSet{Keys: keys[:n:n]}.AsForkedFrom(ancestors), keys[n:]
 	}
 	return u
 }

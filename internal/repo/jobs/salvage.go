@@ -20,7 +20,7 @@ func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.Sta
 	if err != nil {
 		return nil, err
 	}
-	keys = catalog.WithListed(keys, more)
+	keys = catalog.WithListed(lineage[0].LFS, keys, more)
 	if whole, err := catalog.Restores(ctx, j.Bucket, lineage, keys); whole || err != nil {
 		return keys, err
 	}
@@ -48,7 +48,7 @@ func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.Sta
 			}
 		})
 	})
-	// A listing does not say which private keys are confirmed. One that has no pointer cannot need to be.
+	// No table has named an upload that was never acknowledged. One that has no pointer cannot need to be confirmed.
 	for i, key := range keys {
 		if key.IsPrivate() && !pointed[key.OID] && j.Replica.Format() >= wal.Format10 {
 			keys[i].Private.Unconfirmed = true

@@ -37,6 +37,8 @@ type collector struct {
 	// expectedDeletions, the same for deleted repositories. None of them ends any retention.
 	storeTime                   time.Time
 	expected, expectedDeletions wal.Position
+	// inherited is the result of [collector.droppedByAncestors].
+	inherited map[string]bool
 }
 
 // horizon returns the position up to which nothing need be retained for readers.

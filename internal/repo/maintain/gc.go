@@ -182,6 +182,8 @@ func (c collector) purge(ctx context.Context) (purged bool, err error) {
 // collectAll leaves no garbage in the log, and closes the generation of all
 // that it has replaced.
 func (c collector) collectAll(ctx context.Context) error {
+	var errInherited error
+	c.inherited, errInherited = c.droppedByAncestors(ctx)
 	collected, err := c.collectOnce(ctx)
 	// A push that lands meanwhile can rest on garbage that no ref reaches, which the rescue then keeps. A rival can stage some.
 	for pass := 1; err == nil && c.thorough && c.mayHaveMissed && c.keptGarbage == 0; pass++ {
@@ -200,7 +202,7 @@ func (c collector) collectAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.report.HeldBack = append(c.report.HeldBack, c.unwithheld(c.withholdLFS(ctx))...)
+	c.report.HeldBack = append(c.report.HeldBack, c.unwithheld(errors.Join(errInherited, c.withholdLFS(ctx)))...)
 	if err := c.tidy(ctx); err != nil {
 		return err
 	}

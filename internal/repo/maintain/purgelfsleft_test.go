@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	forks "kedge.dev/kedge/internal/repo/fork"
@@ -140,10 +139,13 @@ func TestForkOrUndeleteBringsNoPurgedLFSObjectBack(t *testing.T) {
 }
 
 func TestErasedRepositoryLeavesNoLFSObjectForAForkOfItsSuccessor(t *testing.T) {
-	var isKept bool
 	inWorld(t, func(w *world) {
-		w.start().leakInErasedRepository()
-		isKept = w.storesLFS(lfsSecret)
+		s := w.start()
+		s.leakInErasedRepository()
+		if w.storesLFS(lfsSecret) {
+			w.Error("the object is kept for a fork that never had it")
+		}
+		s.wantLFS("shared", true, testRepo, child, grandchild)
+		s.wantLFS("later", true, testRepo, grandchild)
 	})
-	knownbug.ShowsIf(t, "erased-repositorys-lfs-object-is-pinned", isKept, "the object is kept for a fork that never had it")
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -181,5 +180,7 @@ func TestRebuiltTableConfirmsNoUploadThatHadNoPointer(t *testing.T) {
 }
 
 func TestRebuiltTableConfirmsNoUploadThatHadAnothersPointer(t *testing.T) {
-	knownbug.ShowsIf(t, "rebuilt-lfs-table-confirms-an-upload", slices.Contains(shownAfterARebuild(t), "early"), "Bob is given Ann's object")
+	if shown := shownAfterARebuild(t); !slices.Equal(shown, []string{"meant"}) {
+		t.Errorf("Bob finds %q; want only the one that Ann meant", shown)
+	}
 }

@@ -77,7 +77,7 @@ func (p *sweepPlan) spare(claims ...fork.Claim) {
 	for _, claim := range claims {
 		for _, key := range claim.Files.Keys {
 			p.named[key] = true
-			p.lfsBefore[key] = max(p.lfsBefore[key], claim.Files.LFSBefore)
+			p.lfsBefore[key] = max(p.lfsBefore[key], claim.Files.Before(key))
 		}
 		if prefix := claim.Files.Generation; prefix != "" {
 			p.generations[prefix] = true

@@ -18,7 +18,7 @@ import (
 
 type pointerRule = func(blob git.ID, oid string, size int64) bool
 
-// listToCollect is listToMark for a repository's present packs. They need not keep a pointer that is withheld.
+// listToCollect is listToMark for a repository's present packs. They need not keep a pointer that is withheld, here or by an ancestor.
 func (c collector) listToCollect(ctx context.Context, files []*pack.File, snap *replica.Snapshot) prune.List {
 	list := c.listToMark(files, snap.LFS, snap.Log.Banned)
 	if keeps, withheld := list.KeepsPointer, snap.WithheldFile(); keeps != nil && withheld != nil && withheld.Open(ctx) == nil {
@@ -26,6 +26,9 @@ func (c collector) listToCollect(ctx context.Context, files []*pack.File, snap *
 			_, isWithheld, _ := withheld.Find(blob) // In doubt it stays.
 			return !isWithheld && keeps(blob, oid, size)
 		}
+	}
+	if keeps := list.KeepsPointer; keeps != nil && len(c.inherited) > 0 {
+		list.KeepsPointer = func(blob git.ID, oid string, size int64) bool { return !c.inherited[oid] && keeps(blob, oid, size) }
 	}
 	return list
 }
@@ -42,18 +45,32 @@ func oddlyWithheld(keeps pointerRule, withheld []*pack.File) pointerRule {
 	}
 }
 
-// withholdLFS marks those objects. A push that was checked before that may bring a pointer to one. So it then
-// closes the generation, which has any later push checked again, and takes the mark from what the earlier ones have pointed to.
-func (c collector) withholdLFS(ctx context.Context) error {
-	if _, seen := c.Replica.Latest(); seen != nil && seen.Withheld == nil {
-		return nil // The collection has read the log since it withheld anything, so most repositories are spared a read.
+// withholdLFS marks those objects, and a fork's that only an ancestor's dropped values had. The latter are not even for its administrators.
+func (c collector) withholdLFS(ctx context.Context) (err error) {
+	// The collection has read the log since it withheld anything, so most repositories are spared a read.
+	if _, seen := c.Replica.Latest(); seen == nil || seen.Withheld != nil {
+		err = c.markUnlisted(ctx, 0, c.pointedByWithheld)
 	}
+	if len(c.inherited) == 0 {
+		return err
+	}
+	inherited := func(context.Context, *replica.Snapshot) (map[string]bool, error) { return c.inherited, nil }
+	return errors.Join(err, c.markUnlisted(ctx, 1, inherited))
+}
+
+// markUnlisted marks, for the repository that is some forks above this one, those suspects to which the list has no pointer.
+// A push that was checked before that may bring one. So it then closes the generation, which has any later push checked
+// again, and takes the mark from what the earlier ones have pointed to.
+func (c collector) markUnlisted(ctx context.Context, above wal.ForkDepth, suspects func(context.Context, *replica.Snapshot) (map[string]bool, error)) error {
 	marked := map[string]bool{}
 	err := c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		if snap.Withheld == nil || !hasLFS(snap.LFS) {
+		if !hasLFS(snap.LFS) {
 			return nil
 		}
-		oids, err := c.withheldOIDs(ctx, snap)
+		oids, err := suspects(ctx, snap)
+		if err == nil {
+			oids, err = c.unmarkedOf(ctx, snap, oids)
+		}
 		if err == nil {
 			err = c.strikeListed(ctx, snap, oids)
 		}
@@ -61,7 +78,7 @@ func (c collector) withholdLFS(ctx context.Context) error {
 			return err
 		}
 		maps.Copy(marked, oids) // An attempt that fails may have been logged.
-		return c.markLFS(ctx, snap, oids, 0, snap.ForkDepth())
+		return c.markLFS(ctx, snap, oids, 0, snap.ForkDepth()-above)
 	})
 	if len(marked) == 0 {
 		return err
@@ -75,24 +92,32 @@ func (c collector) withholdLFS(ctx context.Context) error {
 			return err
 		}
 		maps.DeleteFunc(listed, func(oid string, _ bool) bool { return unlisted[oid] })
-		return c.markLFS(ctx, snap, listed, snap.ForkDepth(), 0)
+		return c.markLFS(ctx, snap, listed, snap.ForkDepth()-above, 0)
 	})
 	return errors.Join(err, errBack)
 }
 
-// withheldOIDs returns the objects to which the withheld pack points, and which have a key with no mark.
-func (c collector) withheldOIDs(ctx context.Context, snap *replica.Snapshot) (map[string]bool, error) {
-	file, pointed, oids := snap.WithheldFile(), map[string]bool{}, map[string]bool{}
-	err := file.Open(ctx)
-	if err == nil {
-		err = jobs.EachLFSPointerIn(ctx, c.NewSource([]*pack.File{file}), file, func(oid string) { pointed[oid] = true })
+// pointedByWithheld returns the objects to which the withheld pack points.
+func (c collector) pointedByWithheld(ctx context.Context, snap *replica.Snapshot) (map[string]bool, error) {
+	file, pointed := snap.WithheldFile(), map[string]bool{}
+	if file == nil {
+		return nil, nil
 	}
-	if err != nil || len(pointed) == 0 {
+	if err := file.Open(ctx); err != nil {
 		return nil, err
+	}
+	return pointed, jobs.EachLFSPointerIn(ctx, c.NewSource([]*pack.File{file}), file, func(oid string) { pointed[oid] = true })
+}
+
+// unmarkedOf returns those of some objects which have a key with no mark.
+func (c collector) unmarkedOf(ctx context.Context, snap *replica.Snapshot, suspects map[string]bool) (map[string]bool, error) {
+	oids := map[string]bool{}
+	if len(suspects) == 0 {
+		return oids, nil
 	}
 	keys, err := c.LFSKeys(ctx, snap.Lineage())
 	for _, key := range keys {
-		if pointed[key.OID] && key.WithheldAt == 0 {
+		if suspects[key.OID] && key.WithheldAt == 0 {
 			oids[key.OID] = true
 		}
 	}

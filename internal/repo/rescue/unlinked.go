@@ -65,7 +65,7 @@ func (r *Remains) listPinned(ctx context.Context, name wal.PinName) error {
 			r.stored = append(r.stored, object)
 		}
 		key, isLFS := name.Owner.ParseLFSKey(object.Key)
-		if isLFS && !key.Note && !key.Damaged && key.Stamp < pin.Files.LFSBefore && pin.Files.Has(key.LFSPrefix()) {
+		if isLFS && !key.Note && !key.Damaged && key.Stamp < pin.Files.Before(key.LFSPrefix()) && pin.Files.Has(key.LFSPrefix()) {
 			r.borrowedLFS[key.OID] = object.Key
 		}
 	}

@@ -1,0 +1,94 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/repo/jobs"
+)
+
+// A fork takes its parent's catalog, but not the dropped values from which it could tell what to withhold. So its collections ask.
+
+// toAsk returns the ancestors whose dropped values may have brought LFS objects. An earlier self has passed its values on to the next.
+func toAsk(s *wal.State) []wal.Ancestor {
+	if s.Life != wal.Alive || !hasLFS(s.LFS) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.Descent.Ancestors), func(a wal.Ancestor) bool { return a.Undeleted || a.Dropped == wal.NoneDropped })
+}
+
+// droppedByAncestors returns the inherited LFS objects that are to be withheld unless the fork itself points to them.
+func (c collector) droppedByAncestors(ctx context.Context) (oids map[string]bool, _ error) {
+	if _, seen := c.Replica.Latest(); c.Replica.Format() < wal.Format10 || (seen != nil && len(toAsk(seen)) == 0) {
+		return nil, nil
+	}
+	oids = map[string]bool{}
+	return oids, c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (errs error) {
+		for _, a := range toAsk(snap.State) {
+			isGone, err := c.addDroppedBy(ctx, a.Incarnation, oids)
+			if err == nil && isGone && a.Dropped == wal.SomeDropped {
+				err = c.addInherited(ctx, snap, a, oids)
+			}
+			if err != nil && a.Dropped == wal.SomeDropped {
+				errs = errors.Join(errs, fmt.Errorf("ask %s: %w", a.Repo, err))
+			}
+		}
+		return errs
+	})
+}
+
+// addInherited adds all that came through an ancestor, since it can no longer say which of them were its dropped values'.
+func (c collector) addInherited(ctx context.Context, snap *replica.Snapshot, through wal.Ancestor, oids map[string]bool) error {
+	all := snap.Descent.Ancestors
+	older := all[slices.IndexFunc(all, func(a wal.Ancestor) bool { return a.Incarnation == through.Incarnation }):]
+	keys, err := c.LFSKeys(ctx, snap.Lineage())
+	for _, key := range keys {
+		if slices.ContainsFunc(older, func(a wal.Ancestor) bool { return slices.Contains(a.LFSPrefixes(), key.LFSPrefix()) }) {
+			oids[key.OID] = true
+		}
+	}
+	return err
+}
+
+// addDroppedBy adds the objects that an ancestor has withheld, or will once the window has passed.
+func (c collector) addDroppedBy(ctx context.Context, ancestor wal.Incarnation, oids map[string]bool) (isGone bool, _ error) {
+	theirs := collector{job: c.newJob(ancestor.Repo, jobs.BackgroundAttempts, nil)}
+	defer theirs.Close()
+	err := theirs.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		if isGone = snap.Life != wal.Alive || snap.Incarnation() != ancestor; isGone || snap.Dropped.From == 0 {
+			return nil
+		}
+		keys, err := theirs.LFSKeys(ctx, snap.Lineage())
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			if key.WithheldAt != 0 {
+				oids[key.OID] = true
+			}
+		}
+		source, chosen, err := theirs.onlyDropped(ctx, snap, snap.Position)
+		if err != nil {
+			return err
+		}
+		for o, err := range chosen {
+			var body []byte
+			if err == nil && o.Type == git.TypeBlob && o.Size <= git.LFSPointerBytes {
+				body, err = source.Body(o)
+			}
+			if err != nil {
+				return err
+			}
+			if oid, _, isPointer := git.ParseLFSPointer(body); isPointer {
+				oids[oid] = true
+			}
+		}
+		return nil
+	})
+	return isGone, err
+}
