@@ -51,7 +51,8 @@ func (f FileSet) BoundedBy(before func(folder string) Position) FileSet {
 			f.LFSBefore = max(f.LFSBefore, bounds[key])
 		}
 	}
-	if maps.DeleteFunc(bounds, func(_ string, bound Position) bool { return bound == f.LFSBefore }); len(bounds) > 0 {
+	maps.DeleteFunc(bounds, func(_ string, bound Position) bool { return bound == f.LFSBefore })
+	if len(bounds) > 0 {
 		f.Earlier = bounds
 	}
 	return f
