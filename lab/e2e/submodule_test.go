@@ -149,6 +149,24 @@ func TestNoAgentCanBlockAnothersView(t *testing.T) {
 	r.Git("ls-remote", testcluster.WithToken(view, c.Mint(auth.Grant{Access: auth.Read, View: "agent/42/team"})))
 }
 
+func TestAgentsThatShareAPrefixCannotBlockEachOthersViews(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/app")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("push", remote, "main:agent/42/x")
+	r.Commit(files{".gitmodules": gitmodules("42")})
+	as := func(agent, path string) string {
+		return testcluster.WithToken(remote+path, c.Mint(auth.Grant{Agent: agent, RefPrefixes: []string{"refs/heads/team/"}}))
+	}
+	const view = "/only/agent/42"
+	r.Git("push", as("7", ""), "main:team/7")
+	r.Fails(couldBeASubmodule, "ls-remote", as("7", view))
+	r.Git("ls-remote", as("8", view))
+	r.Git("push", as("8", ""), "main:team/8")
+	r.Fails(couldBeASubmodule, "ls-remote", as("8", view))
+	r.Git("ls-remote", as("9", view))
+}
+
 // The repository has too many refs for a request to scan, so each refusal comes from the record.
 func TestSubmodulesAreRecordedAtEveryDoor(t *testing.T) {
 	c := start(t, config{})

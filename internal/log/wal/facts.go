@@ -100,6 +100,8 @@ type Pushes struct {
 	LostStack LostStack `cbor:"70,keyasint,omitzero"`
 	// Lead is that of the last push.
 	Lead Position `cbor:"75,keyasint,omitempty"`
+	// Idle has a hash of each of the last that had no id and moved no ref. See idlepush.go.
+	Idle []uint64 `cbor:"1401,keyasint,omitempty"`
 }
 
 // Restores is the last [Restore], and the one that waits for consent.

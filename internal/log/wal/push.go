@@ -141,17 +141,11 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	s.keepDropped(p, e)
 	s.deletions.note(s.Position, p.Updates)
 	s.updateDefaultBranch(p, e.Actor)
-	// Neither a receipt nor a ref stops the copies of such a push, so each would have an event.
-	isIdle := e.Request.ID == RequestID{} && !p.movesRef() && !isNew && s.DefaultBranch == defaultBranch
-	if isIdle && e.Format >= Format10 {
+	if s.noteIdle(p, e) && !isNew && s.DefaultBranch == defaultBranch {
 		return verdict(Accepted)
 	}
 	s.Recent.noteUpdates(s, e.Actor, p.Updates)
 	return s.accept(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
-}
-
-func (p *Push) movesRef() bool {
-	return slices.ContainsFunc(p.Updates, func(u Update) bool { return u.Old != u.New })
 }
 
 // Try returns the verdict that a push which only deletes would get at the state's position.

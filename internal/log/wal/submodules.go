@@ -38,8 +38,19 @@ type Submodule struct {
 	Branches []uint64
 	// More says that there was no room for some branch. The name then outlasts those that are known, until a [SubmoduleScan].
 	More bool
-	// Writer has brought the name. When there are too many, the one who has brought most loses one.
+	// Writer has brought the name, unless it is [administrators]. When there are too many, the one who has brought most loses one.
 	Writer uint64
+}
+
+// administrators, from format 10 on, is the writer of each name that one of them has pushed, whoever had brought it.
+const administrators = 1
+
+func submoduleWriter(actor, agent string) uint64 { return shortHash(actor + "\x00" + agent) }
+
+// IsFrom reports whether a name is known to be an agent's own or an administrator's, and so was not chosen by another agent.
+func (s Submodules) IsFrom(name, actor, agent string) bool {
+	i := s.Names.index(shortHash(name))
+	return i >= 0 && (s.Names[i].Writer == administrators || s.Names[i].Writer == submoduleWriter(actor, agent))
 }
 
 // A SubmoduleScan is what a [Touch] reports of all the branches, as they were at a position.
@@ -111,6 +122,9 @@ func (n SubmoduleNames) merge(others SubmoduleNames, writer uint64) SubmoduleNam
 			n = append(n, m).withinBound()
 			continue
 		}
+		if writer == administrators {
+			n[i].Writer = writer
+		}
 		n[i].More = n[i].More || m.More
 		for _, branch := range m.Branches {
 			n[i].addBranch(branch)
@@ -165,6 +179,9 @@ func (s *State) noteSubmodules(e *Entry) {
 	case e.Restore != nil && e.Restore.Submodules != nil:
 		given := e.Restore.Submodules
 		*record = Submodules{Never: record.Never && given.Never, Complete: true, Names: given.Names.without(nil)}
+		if e.Format >= Format10 {
+			record.Names = SubmoduleNames{}.merge(record.Names, administrators)
+		}
 	case e.Restore != nil, e.Push != nil && (e.Format < Format9 || e.Push.LacksSubmodules):
 		record.Never = false
 		record.Complete = false
@@ -177,7 +194,11 @@ func (s *State) noteSubmodules(e *Entry) {
 		}
 	case e.Push != nil:
 		record.Never = record.Never && !e.Push.BringsSubmodules && len(e.Push.Submodules) == 0
-		record.update(e.Push, shortHash(e.Actor+"\x00"+e.Agent))
+		writer := submoduleWriter(e.Actor, e.Agent)
+		if e.Format >= Format10 && e.Push.Rights == MayChangeDefault && e.Push.Stack == nil {
+			writer = administrators
+		}
+		record.update(e.Push, writer)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/submodule"
+	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
@@ -43,7 +44,7 @@ const maxUnrecordedRefs = 1024
 //
 // Any writer can give a branch a submodule that is named like another's view. So only the default branch's
 // can refuse a request that is part of a push, a view that has refs, or one that the token was made for. A view that has refs
-// is also refused for a submodule on one of the token's own branches.
+// is also refused for a submodule on one of the token's own branches, if no other agent can have put it there.
 func CheckView(ctx context.Context, caller *access.Caller, s *replica.Snapshot, view string, pushing bool) error {
 	view = "/" + strings.TrimSuffix(view, ".git") // Git LFS adds that.
 	if s.Life != wal.Alive || s.Submodules.Never || strings.HasSuffix(view, "/") || strings.HasSuffix(view, "*") {
@@ -63,7 +64,7 @@ func CheckView(ctx context.Context, caller *access.Caller, s *replica.Snapshot, 
 		return nil
 	}
 	if name, _ := recordedEnd(s.Submodules, view); name != "" {
-		if err := checkOwnBranches(r, s, caller.Grant.OwnViews(shown), view); err != nil {
+		if err := checkOwnBranches(ctx, r, s, caller.Grant, view); err != nil {
 			return err
 		}
 	}
@@ -73,34 +74,70 @@ func CheckView(ctx context.Context, caller *access.Caller, s *replica.Snapshot, 
 // maxOwnRefs bounds the refs that checkOwnBranches looks at.
 const maxOwnRefs = 256
 
-func checkOwnBranches(r *Repository, s *replica.Snapshot, own []auth.View, view string) error {
-	reader, left := submodule.Reader{Objects: r.Objects(), Limit: wal.MaxBranchSubmodules}, maxOwnRefs
-	check := func(name string, tip git.ID) error {
-		if !strings.HasPrefix(name, "refs/heads/") {
-			return nil
-		}
-		names, err := reader.Names(tip)
-		return cmp.Or(err, checkEnd(view, names))
+func checkOwnBranches(ctx context.Context, r *Repository, s *replica.Snapshot, g *auth.Grant, view string) error {
+	reader := submodule.Reader{Objects: r.Objects(), Limit: wal.MaxBranchSubmodules}
+	own, err := branchesIn(s, g.OwnViews(auth.ParseView(view[1:])))
+	if err != nil {
+		return err
 	}
-	for _, v := range own {
-		ref, exists, err := s.Refs.Get(v.Name)
-		if exists {
-			err = check(ref.Name, ref.ID)
-		}
+	// Agents may share a prefix. So a branch whose submodule another has brought counts only if this one pushed it last.
+	doubtful := map[string]string{}
+	var ranges []history.Range
+	for _, ref := range own {
+		names, err := reader.Names(ref.ID)
 		if err != nil {
 			return err
 		}
-		for ref, err := range s.Refs.Scan(v.Prefix, "") {
-			left--
-			if err != nil || left < 0 {
-				return err
-			}
-			if err := check(ref.Name, ref.ID); err != nil {
-				return err
+		for _, name := range names {
+			switch {
+			case !strings.HasSuffix(view, name):
+			case s.Submodules.IsFrom(name, g.Subject, g.Agent):
+				return couldBeSubmodule(name)
+			default:
+				doubtful[ref.Name] = name
+				ranges = append(ranges, history.Exactly(ref.Name))
 			}
 		}
 	}
+	if len(doubtful) == 0 {
+		return nil
+	}
+	q := history.Query{After: history.Oldest(s.State), Through: s.Position, Refs: history.NamesIn(ranges...), Backward: true}
+	for e, err := range history.Select(ctx, s.State, s.ReadFile, q) {
+		if err != nil {
+			return err
+		}
+		for _, u := range e.Updates {
+			if name, is := doubtful[u.Name]; is && len(e.Landed) == 0 && e.Actor == g.Subject && e.Agent == g.Agent {
+				return couldBeSubmodule(name)
+			}
+			delete(doubtful, u.Name)
+		}
+		if len(doubtful) == 0 {
+			break
+		}
+	}
 	return nil
+}
+
+// branchesIn returns those among the first refs of some views.
+func branchesIn(s *replica.Snapshot, views []auth.View) (found []git.Ref, _ error) {
+	for _, v := range views {
+		if ref, exists, err := s.Refs.Get(v.Name); err != nil {
+			return nil, err
+		} else if exists {
+			found = append(found, git.Ref{Name: ref.Name, ID: ref.ID})
+		}
+		for ref, err := range s.Refs.Scan(v.Prefix, "") {
+			if err != nil {
+				return nil, err
+			} else if len(found) >= maxOwnRefs {
+				break
+			}
+			found = append(found, git.Ref{Name: ref.Name, ID: ref.ID})
+		}
+	}
+	return slices.DeleteFunc(found, func(ref git.Ref) bool { return !strings.HasPrefix(ref.Name, "refs/heads/") }), nil
 }
 
 // checkEnd refuses a view that ends in one of some names.

@@ -11,5 +11,5 @@
 - **Fix:** Such a push's entry has a stamp of at most its listing's position and one window. So it turns void before any copy's receipt
   can be forgotten, and its client is told that the outcome is unknown. A new listing succeeds. No verdict changes, so this holds at level 8 too,
   once no server of f9f247db takes pushes. A check against the receiver's snapshot would not do: the receiver can be paused after it.
-- **Left:** A push with no label has no receipt. If it moves no ref, [it makes no event](idle-push-makes-two-events.md).
+- **Left:** A push with no label has no receipt. If it moves no ref, [it is known by what it says](idle-push-makes-two-events.md).
 - **Test:** `TestPushThatMovesNoRefAppliesOnce` in `access`.
