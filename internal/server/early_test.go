@@ -13,11 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -199,5 +201,27 @@ func TestEarlyPackIsRefusedFromTheSwapThatDropsItsWant(t *testing.T) {
 	defer mu.Unlock()
 	if ended = true; compare() {
 		t.Error("the purge has left the commit")
+	}
+}
+
+func TestNoPackIsDraftedForACallerWhoHasLostAccess(t *testing.T) {
+	f := newEarlyFetch(t)
+	admit := func() (*access.Caller, error) {
+		return f.tested.gate.Authorize(f.Context(), access.Request{OnlyReads: true}, f.repo, auth.Read)
+	}
+	f.mustListAnyTip()
+	caller := must(admit())
+	defer caller.Close()
+	f.configure(f.other, wal.Settings{})
+	f.beBusy()
+	if _, err := admit(); err == nil {
+		t.Error("a stranger is admitted to a private repository")
+	}
+	draft := func(context.Context, *replica.Snapshot, io.Writer) error {
+		t.Error("a pack is drafted")
+		return nil
+	}
+	if caller.ServeEarly(f.Context(), nil, draft, func() bool { return false }, func(access.Confirmed) error { return nil }) == nil {
+		t.Error("the caller is answered")
 	}
 }

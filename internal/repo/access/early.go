@@ -34,6 +34,11 @@ func (c *Caller) ServeEarly(ctx context.Context, to Sink, draft Draft, answering
 		return err
 	}
 	next := c.door.replica.PresentIfBusy()
+	// A draft reads and borrows at the owner's cost, and the caller may have lost its access while its body was on the way.
+	if next != nil && (c.door.checkPublic(next) != nil || c.door.checkToken(ctx) != nil) {
+		next.Release()
+		next = nil
+	}
 	isDraft := next != nil
 	take := func(ctx context.Context) (s *replica.Snapshot, _ error) {
 		if s, next = next, nil; s != nil {
