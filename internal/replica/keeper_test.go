@@ -478,3 +478,22 @@ func TestKeeperThatWaitsForTheBucketAnswersInTimeAndTakesBoundedWork(t *testing.
 		}
 	})
 }
+
+func TestKeeperLeavesTheEntriesOfANewRepackToSettle(t *testing.T) {
+	inMesh(t, 24, nil, func(t *testing.T, m *mesh) {
+		keeper, data := m.keepers()[0], packOf(m.old)
+		snap := m.writer.confirm()
+		defer snap.Release()
+		link := must(bucket.Write(t.Context(), m.store, testRepo.NewKey(snap.Generation, wal.KindPack), data))
+		output := &wal.Pack{Link: link, Repacked: true}
+		e := wal.Entry{Repack: &wal.Repack{Inputs: []string{snap.Packs[0].Link.Name()}, Outputs: []*wal.Pack{output}}}
+		must(0, e.AttachTail(output, must(pack.Open(data)), bytes.NewReader(data)))
+		m.writer.log(e)
+		m.pass(10)
+		early := keeper.metric("kedge_keeper_held_bytes")
+		m.pass(25)
+		if late := keeper.metric("kedge_keeper_held_bytes"); early > len(data)/4 || late < len(data)*9/10 {
+			t.Errorf("of %d bytes it holds %d after 10 s, and %d after 35", len(data), early, late)
+		}
+	})
+}
