@@ -170,6 +170,7 @@ func (f *follower) setHeadLocked(head commit.Head) {
 	f.head = head
 	if f.current != nil && f.wanted && !f.resting {
 		f.backlog.add(head, f.lastActivity)
+		f.noteLagLocked()
 	} else {
 		f.backlog.reach(nil)
 	}

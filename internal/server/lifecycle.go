@@ -165,6 +165,8 @@ func (s *server) unready(ctx context.Context) string {
 		return "out of memory"
 	case s.replicas.IsPriming():
 		return "opening the busiest repositories"
+	case s.replicas.IsLeftBehind():
+		return "far behind a log with which other servers keep up"
 	}
 	switch err := s.bucket.Ready(ctx); {
 	case s.pinned.Astray():
