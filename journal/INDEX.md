@@ -247,7 +247,6 @@
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
-1. [A store that is too slow for its load draws more requests, and stays down](bugs/open/slow-store-draws-a-storm.md)
 1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [The access log counts a slow swap as `queued`](bugs/open/slow-swap-is-logged-as-queued.md)
@@ -883,6 +882,7 @@
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
 1. [A delta needed more disk than the whole file, if that did not compress](bugs/fixed/delta-holds-a-file-three-times.md)
 1. [A server that is far from a fast store can refuse an honest push](bugs/fixed/distant-redirect-refuses-a-push.md)
+1. [A pack was drafted for a caller who had lost its access](bugs/fixed/draft-outlasts-access.md)
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A drain failed a running `import --replace`](bugs/fixed/drain-fails-a-restore.md)
@@ -1071,6 +1071,7 @@
 1. [An upload to the store over a slow link was cut off as stalled](bugs/fixed/slow-link-to-store.md)
 1. [A server whose replica was behind sent pushes that ran out of time](bugs/fixed/slow-replica-leaves-outcomes-unknown.md)
 1. [With a slow source, one failure of the target ended the copy of a large file](bugs/fixed/slow-source-spends-copys-retries.md)
+1. [A store that is too slow for its load draws more requests, and stays down](bugs/fixed/slow-store-draws-a-storm.md)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/fixed/slow-store-makes-rivals.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
 1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
@@ -1084,6 +1085,7 @@
 1. [In a long outage, an overloaded server took 20 s to refuse a request](bugs/fixed/start-waits-out-a-long-outage.md)
 1. [A server that was starting refused API calls in plain text](bugs/fixed/starting-server-answers-in-text.md)
 1. [A starting server's refusal had no request id](bugs/fixed/starting-server-gives-no-id.md)
+1. [A server that was far behind the log stayed in its balancer](bugs/fixed/starved-server-stays-ready.md)
 1. [A clone that was read steadily at 5 to 20 KB/s was cut off](bugs/fixed/steady-reader-cut.md)
 1. [A few readers that had stopped kept their owner's other agents out for 11 minutes](bugs/fixed/stopped-readers-keep-others-out.md)
 1. [Stops of LFS uploads could stay in the bucket for ever](bugs/fixed/stops-never-swept.md)

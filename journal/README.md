@@ -192,6 +192,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A replica that nobody uses stops following](decisions/resting.md)
 1. [Timeouts stretch while several peers are slow](decisions/slow-peers.md)
 1. [Split servers on a slow store](decisions/slow-store.md)
+1. [Silence is no reason to ask again](decisions/spare-requests.md)
 1. [The stand-in store: honest about durability, time and space](decisions/stand-in-store.md)
 1. [The storage client: cheap reads, single swaps, and a probe that catches a bad store](decisions/storage-client.md)
 1. [A server refuses a store that lists out of order, or lets a missing key match](decisions/unfit-stores.md)

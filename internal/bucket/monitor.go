@@ -17,7 +17,7 @@ import (
 // silence of the store.
 const (
 	tick = 500 * time.Millisecond
-	// After pingTicks without an answer, the Monitor asks for one at every tick.
+	// After pingTicks without an answer, the Monitor asks for one at every tick, as far as the budget of spare requests allows.
 	pingTicks = 3
 	// After downTicks, storage is down. That is 9 s: an outage of 5 s passes
 	// unnoticed even if the last answer came 2 s before it.
@@ -43,6 +43,7 @@ const (
 	pingTimeout = GiveUpAfter
 	// readyTimeout is how long Ready waits for its ping.
 	readyTimeout = graceTicks * tick
+	readyGap     = 20 * time.Millisecond
 	pingKey      = probePrefix + "ping" // never written
 )
 
@@ -257,36 +258,6 @@ func (m *Monitor) note(err error) {
 func IsAnswer(err error) bool {
 	return err == nil || errors.Is(err, ErrUnchanged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) ||
 		errors.Is(err, ErrMismatch)
-}
-
-// Ready returns nil if storage is answering. It sends a request of its own
-// only if other traffic has not just shown that.
-func (m *Monitor) Ready(ctx context.Context) error {
-	m.mu.Lock()
-	answered := m.answered
-	m.mu.Unlock()
-	if time.Since(answered) < pingTicks*tick {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
-	// The ping's last attempt outlasts the wait, so that a late answer serves the next caller.
-	outcome := make(chan error, 1)
-	go func() { outcome <- m.ping(context.Background(), func() bool { return ctx.Err() == nil }) }()
-	select {
-	case err := <-outcome:
-		return err
-	case <-ctx.Done():
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if time.Since(m.answered) < readyTimeout {
-		return nil
-	}
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		m.answered = time.Time{}
-	}
-	return ErrUnavailable
 }
 
 // LastCallFailed reports whether the latest call failed. It sends no request.

@@ -11,6 +11,7 @@ type Options struct {
 	Background bool
 	// MayRetry is for a caller that repeats a Get at a pace of its own. Unless it is nil, an attempt
 	// may be silent for as long as a whole call, and another follows only if MayRetry says so.
+	// Such a Get is a spare request, and fails with [ErrPutOff] if the store has had its share of those.
 	MayRetry func() bool
 	// FirstBytes is set by [FirstBytes].
 	FirstBytes int

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 )
@@ -86,6 +87,43 @@ func TestKeysOfALargeZoneAreReadAheadOnceForEachRun(t *testing.T) {
 			if n, key := reads.Load(), c.keys.known("near0"); n != want/4 || (want > 0 && key != "2") {
 				t.Errorf("%d reads after %d have restarted, and a key is %q", n, size/4, key)
 			}
+		})
+	}
+}
+
+// A storeBound is a peer that answers a ping once each end has read the other's key.
+type storeBound struct {
+	*Cluster
+	answers   bool
+	suspected atomic.Bool
+}
+
+func (p *storeBound) Suspect(Member) { p.suspected.Store(true) }
+
+func (p *storeBound) Ping(ctx context.Context, m Member) error {
+	begun := time.Now()
+	if err := p.readKey(ctx, m.Name); err != nil || (p.answers && clock.Sleep(ctx, time.Since(begun))) {
+		return err
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestStrangerIsNotGivenUpForASlowStore(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store := buckettest.NewMemory()
+			store.Intercept(func(_ context.Context, _ buckettest.Call, apply func() error) error {
+				time.Sleep(time.Second)
+				return apply()
+			})
+			c := &Cluster{running: t.Context(), roster: newRoster(Member{Name: "self"}, "near", slog.New(slog.DiscardHandler))}
+			c.directory = newDirectory(store, c.roster, time.Hour)
+			peer := &storeBound{Cluster: c, answers: answers}
+			if alive := NewWatchdog(t.Context(), peer).Alive(Member{Name: "other"}); alive != answers || peer.suspected.Load() == answers {
+				t.Errorf("a peer that answers (%v) is alive: %v", answers, alive)
+			}
+			time.Sleep(time.Minute)
 		})
 	}
 }

@@ -243,6 +243,9 @@ func (w *Watchdog) untilLate(member Member) time.Duration {
 }
 
 func (w *Watchdog) sinceHeard(member Member) time.Duration {
+	if c, ok := w.pinger.(interface{ AwaitsStore(Member) bool }); ok && c.AwaitsStore(member) {
+		w.Heard(member)
+	}
 	at, _ := w.lastHeard.Load(member.Name)
 	heard, _ := at.(time.Time)
 	return time.Since(heard)

@@ -77,7 +77,7 @@ So the savings take 12 ms from a loop in a burst, and the shared reads more than
 
 | change | what it should move | without | with | dollars an hour | verdict |
 |---|---|---|---|---|---|
-| savings | a confirming read | 16, 33, 85 | 16, 32, 95 | 5.72 to 6.02 | Removed. [A collapse](../bugs/open/slow-store-draws-a-storm.md) also began in one of its bursts. |
+| savings | a confirming read | 16, 33, 85 | 16, 32, 95 | 5.72 to 6.02 | Removed. [A collapse](../bugs/fixed/slow-store-draws-a-storm.md) also began in one of its bursts. |
 | three roots | the same | 16, 31, 72 | 16, 35, 103 | | Removed. |
 | hedges in bursts | the same | 16, 32, 77 | 16, 34, 98 | | Removed. The rig has one store for the log, so a twin meets the same stall. |
 | one child in a zone | the swap | 40, 57, 124 | 39, 54, 111 | | Removed. Applying's p99 went from 67 to 115, and it adds a hop. |

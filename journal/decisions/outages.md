@@ -35,7 +35,7 @@ Only the last was built.
 
 ## What was chosen
 
-`bucket.Monitor` wraps the bucket. While any request is open and storage has said nothing for 2 s, it pings twice a second.
+`bucket.Monitor` wraps the bucket. While any request is open and storage has said nothing for 2 s, it pings twice a second ([now once](spare-requests.md)).
 After 9 s of silence storage is down. Every call then ends, as does every wait for a copy to change, for a large blob and
 for a place in a lane. New calls are held back, so the store gets only the pings. Each new wait has 2 s for an answer to
 come, so the first request after an outage succeeds, and a request that falls back twice still ends in time. Time is counted

@@ -18,7 +18,7 @@ While they are held: what fails at three times the peak, on a store of which par
 
 Where variants took turns on the same servers, [the keepers](../decisions/keepers.md) cut a post's wait for files from 345 ms to 89 at p99, and a loop by about 28 ms at the median and 160 at p99. Bounds on long answers, and direct reads in a burst, gained nothing and are removed.
 In its own run the new build had **308 and 2,414,** so its tail was no better there. Its rolling restart was **worse** than 81d06a91's, and we could not tell the hosts' part in that from ours.
-The worst find is that [a slow store draws a storm](../bugs/open/slow-store-draws-a-storm.md), which wrecked three runs.
+The worst find is that [a slow store draws a storm](../bugs/fixed/slow-store-draws-a-storm.md), which wrecked three runs.
 
 ## The rig
 
@@ -112,7 +112,7 @@ Without full clones, 81d06a91 cost $4.20 to $4.50 an hour. The turns with no swi
 
 | load | machines | what happened | bug |
 |---|---|---|---|
-| 750 pushes a second, and then 2,250, with no clones | 400 servers | For 15 s nothing failed, and a loop took 500 ms. Then the log's store, which had lost 40%, ran out of descriptors. Nearly all failed until the run ended, a minute after the overload. | [the storm](../bugs/open/slow-store-draws-a-storm.md) |
+| 750 pushes a second, and then 2,250, with no clones | 400 servers | For 15 s nothing failed, and a loop took 500 ms. Then the log's store, which had lost 40%, ran out of descriptors. Nearly all failed until the run ended, a minute after the overload. | [the storm](../bugs/fixed/slow-store-draws-a-storm.md) |
 | 12,400 pushes a second, and then 37,200 for two minutes | 4 servers | About 7,000 were accepted, and then 6,000. The rate was back within 10 s. One shard ran out of descriptors, and had all 59 unknown outcomes. The recorder had no violation. | [overload](../bugs/open/overload-slows-the-committer.md) |
 | 12,400 a second for 30 s | 4 others | 81d06a91 took 10,010, and format 10 took 10,250. | |
 | one of two stores of data fills its disk, and so dies | 4 servers | For 18 s no push was refused, and all 18,157 ended unknown. A quota on one of nine stores was hidden by the storm. | [part of the store](../bugs/open/part-of-the-store-is-full.md) |

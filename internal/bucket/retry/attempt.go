@@ -10,6 +10,9 @@ import (
 // A transfer is how far the attempts at one request have got.
 type transfer struct {
 	noteProgress func()
+	spares       *spares
+	// limit is for how long it may make no progress.
+	limit time.Duration
 
 	mu sync.Mutex
 	// furthestBytes is the most that an attempt has moved. Only going beyond it is
@@ -46,6 +49,8 @@ type Attempt struct {
 	firstByte  time.Time
 	// due is when it counts as stalled, or zero if nothing has been sent.
 	due time.Time
+	// active is when it was sent, or last moved a byte. It is zero once it has ended.
+	active time.Time
 }
 
 // Watch returns the context for the request, which ends with [ErrStalled] if it stalls. Before that, drained
@@ -56,7 +61,9 @@ func (a *Attempt) Watch(ctx context.Context, drained func() (quiet time.Duration
 	a.timer = time.AfterFunc(math.MaxInt64, func() {
 		quiet, ok := drained()
 		if !ok || quiet >= a.stallTimeout {
-			cancel(ErrStalled)
+			if !a.holdOver() {
+				cancel(ErrStalled)
+			}
 			return
 		}
 		if quiet < briefStallTimeout/2 {
@@ -66,9 +73,29 @@ func (a *Attempt) Watch(ctx context.Context, drained func() (quiet time.Duration
 	})
 	a.Renew()
 	return ctx, func() {
+		a.mu.Lock()
+		a.active = time.Time{}
 		a.timer.Stop()
+		a.mu.Unlock()
 		cancel(nil)
 	}
+}
+
+// holdOver lets an attempt that has stalled go on, and reports whether it has, if another could only add to the store's load.
+func (a *Attempt) holdOver() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if late := time.Since(a.due); late > 0 {
+		a.progressed = a.progressed.Add(late) // As in [transfer.excuse].
+	}
+	a.due = time.Now()
+	left := a.limit - time.Since(a.progressed)
+	if a.active.IsZero() || left <= 0 || a.spares.mayRepeat(a.active) {
+		return false
+	}
+	a.due = a.due.Add(min(left, holdTime))
+	a.timer.Reset(min(left, holdTime))
+	return true
 }
 
 // Renew gives a watched request its whole timeout again.
@@ -90,6 +117,7 @@ func (a *Attempt) allow(d time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.due = time.Now().Add(d)
+	a.active = a.due.Add(-a.stallTimeout)
 	a.timer.Reset(d)
 }
 

@@ -19,6 +19,7 @@ type Bucket struct {
 	driver      Driver
 	onProgress  atomic.Pointer[func()]
 	quick       quickRetries
+	spares      spares
 	reads, puts latency
 }
 

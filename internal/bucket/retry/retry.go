@@ -55,18 +55,15 @@ func (q *quickRetries) spend() bool {
 // progress. Each stall lengthens the timeout, in case the store is merely slow.
 // MayRetry is nil, or [bucket.Options.MayRetry].
 func (b *Bucket) retry(ctx context.Context, firstStallTimeout time.Duration, mayRetry func() bool, send func(*Attempt) error) error {
-	t := &transfer{progressed: time.Now(), noteProgress: b.noteProgress}
 	stallTimeout, limit := firstStallTimeout, max(bucket.GiveUpAfter, 2*firstStallTimeout)
+	t := &transfer{progressed: time.Now(), noteProgress: b.noteProgress, spares: &b.spares, limit: limit}
 	patient := mayRetry != nil
 	if patient {
 		stallTimeout = limit
 	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		attempt := &Attempt{transfer: t, stallTimeout: stallTimeout}
-		err := send(attempt)
-		if bucket.IsAnswer(err) {
-			b.quick.earn()
-		}
+		err := b.try(ctx, attempt, patient, send)
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
@@ -103,6 +100,22 @@ func (b *Bucket) retry(ctx context.Context, firstStallTimeout time.Duration, may
 		}
 		return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
 	}
+}
+
+// try makes one attempt, and notes what its end shows of the store.
+func (b *Bucket) try(ctx context.Context, a *Attempt, isSpare bool, send func(*Attempt) error) error {
+	if isSpare && !b.spares.spend() {
+		return Final(bucket.ErrPutOff)
+	}
+	sent := time.Now()
+	err := send(a)
+	if !errors.Is(err, ErrStalled) && ctx.Err() == nil {
+		b.spares.noteReply(sent)
+	}
+	if bucket.IsAnswer(err) {
+		b.quick.earn()
+	}
+	return err
 }
 
 // backOff waits for a random half or more of d, and reports whether ctx lasted.

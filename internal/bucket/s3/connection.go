@@ -60,6 +60,7 @@ func (t sender) roundTrip(req *http.Request, onConnection func(httptrace.GotConn
 		switch {
 		case err == nil:
 			t.usedUp.Store(0)
+			t.ration.noteReply()
 		case !errors.Is(err, errNoReply):
 		case !wasIdle:
 			t.mayCloseUnannounced.Store(true)
@@ -90,11 +91,10 @@ func (t *transport) connect(ctx context.Context, to *url.URL) (_ *connection, wa
 	}
 	own, left := make(chan dialed), make(chan struct{})
 	defer close(left)
-	for turns := t.dialTurns; ; {
+	defer t.ration.wait()()
+	go t.dialInTurn(to, own, left) // So the request keeps its place among those that wait for a connection to be freed.
+	for {
 		select {
-		case turns <- struct{}{}:
-			turns = nil
-			t.startDial(to, own, left)
 		case d := <-own:
 			return d.connection, false, d.err
 		case c := <-t.checked.freed:
@@ -104,6 +104,29 @@ func (t *transport) connect(ctx context.Context, to *url.URL) (_ *connection, wa
 			c.close()
 		case <-ctx.Done():
 			return nil, false, context.Cause(ctx)
+		}
+	}
+}
+
+func (t *transport) dialInTurn(to *url.URL, result chan<- dialed, left chan struct{}) {
+	for {
+		select {
+		case t.dialTurns <- struct{}{}:
+		case <-left:
+			return
+		}
+		if t.ration.begin() {
+			t.startDial(to, result, left)
+			return
+		}
+		<-t.dialTurns
+		select {
+		case <-time.After(rationPause):
+		case <-left:
+			return
+		}
+		if c := t.checked.take(); c != nil { // It was freed just before the request began to wait.
+			t.checked.put(c)
 		}
 	}
 }
@@ -118,6 +141,7 @@ func (t *transport) startDial(to *url.URL, result chan<- dialed, left chan struc
 		defer cancel()
 		defer t.dials.Delete(left)
 		c, err := t.dialChecked(dialing, to)
+		t.ration.end()
 		overdue.Stop()
 		endTurn()
 		select {
@@ -158,7 +182,9 @@ func (t *transport) dialChecked(ctx context.Context, to *url.URL) (*connection, 
 	if err != nil {
 		return nil, err
 	}
+	checked := t.ration.timeCheck()
 	err = t.check(ctx, c)
+	checked()
 	if err == nil && !c.isClosed.Load() && t.mayCloseUnannounced.Load() {
 		// Only a second answer shows that the store takes more than one request.
 		if err = t.check(ctx, c); err == nil && !c.isClosed.Load() {

@@ -45,6 +45,7 @@ type transport struct {
 	dials sync.Map
 	// dialTurns has an element for each that counts towards [maxDials].
 	dialTurns chan struct{}
+	ration    dialRation
 	// identity is what those must have shown to check. While it is nil, no request needs one.
 	identity atomic.Pointer[bucket.Identity]
 	check    func(context.Context, *connection) error

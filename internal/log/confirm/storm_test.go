@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/retry"
 )
@@ -22,6 +21,7 @@ type queueingDriver struct {
 	mu         sync.Mutex
 	free       time.Time
 	open, most int
+	requests   int
 }
 
 func (d *queueingDriver) Get(ctx context.Context, a *retry.Attempt, key string, known bucket.Version, _ int) ([]byte, bucket.Info, bucket.Tag, error) {
@@ -31,6 +31,7 @@ func (d *queueingDriver) Get(ctx context.Context, a *retry.Attempt, key string, 
 	wait := max(time.Until(d.free), 0) + time.Second/time.Duration(d.perSecond.Load())
 	d.free = time.Now().Add(wait)
 	d.open++
+	d.requests++
 	d.most = max(d.most, d.open)
 	d.mu.Unlock()
 	defer func() {
@@ -46,6 +47,12 @@ func (d *queueingDriver) Get(ctx context.Context, a *retry.Attempt, key string, 
 		err = retry.Final(err)
 	}
 	return data, info, "", err
+}
+
+func (d *queueingDriver) count() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.requests
 }
 
 // The store has twice the capacity that the fleet needs, but for 15 s only two fifths. If each read were
@@ -72,11 +79,16 @@ func TestFleetRecoversSoonAfterASlowStore(t *testing.T) {
 		}
 		load(2*wanted, 2)
 		w.servers[0].sees(1)
+		before := store.count()
 		load(wanted*2/5, slowSeconds)
+		if sent := store.count() - before; sent > wanted*slowSeconds*3/5 {
+			t.Errorf("the slow store got %d requests a second", sent/slowSeconds)
+		}
 		load(2*wanted, laterSeconds)
 		_, err = w.servers[0].Next().Head(w.t.Context())
 		time.Sleep(time.Minute) // The monitors' timers end.
 	})
-	t.Logf("a server had up to %d requests open, on average", store.most/servers)
-	knownbug.ShowsAs(t, "slow-store-draws-a-storm", err, bucket.ErrUnavailable.Error())
+	if open := store.most / servers; err != nil || open > 5 {
+		t.Errorf("a server had up to %d requests open, on average, and the last read ended with %v", open, err)
+	}
 }

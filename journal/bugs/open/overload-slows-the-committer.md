@@ -14,7 +14,7 @@
 - **On separate machines,** [three times the peak left no outcome unknown,](../../measurements/full-size-of-format-9.md#thousands-of-pushes) and 78% of the peak was accepted. But ten minutes at 20,000 a second left 2,490 unknown, while hosts withheld processors from some servers.
   [That is fixed,](../fixed/slow-replica-leaves-outcomes-unknown.md) and so are [most late refusals.](../../decisions/what-an-overload-costs.md) The lower rate is left, and a storm of handshakes.
 - **With those fixes,** [ten minutes at 20,000 a second still left 950 unknown,](../../measurements/where-the-time-goes.md#thousands-of-pushes) in one stall. When some of a bucket's stores seem to have filled, pushes were not refused, and 532,074 were unknown. The peak of four servers may also have fallen.
-- **At format 10,** [four servers took 6,000 of 37,200 a second](../../measurements/the-tail-at-full-size.md#at-the-limits), where they had taken 7,000 of 12,400. On 400, an overload [drew a storm on a slow store](slow-store-draws-a-storm.md).
+- **At format 10,** [four servers took 6,000 of 37,200 a second](../../measurements/the-tail-at-full-size.md#at-the-limits), where they had taken 7,000 of 12,400. On 400, an overload [drew a storm on a slow store](../fixed/slow-store-draws-a-storm.md).
 - **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
   `TestServerThatStallsLearnsItsVerdictFromTheCommitter` in `server` is expected to fail: a receiver whose store stalls leaves an outcome unknown that its committer knows.
   No test shows the lower rate, since a fake clock charges nothing for a refusal.

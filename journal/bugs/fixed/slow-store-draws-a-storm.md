@@ -1,6 +1,6 @@
 # A store that is too slow for its load draws more requests, and stays down
 
-2027-01-10. **Open.** Class: broken promise.
+2027-01-10. **Fixed.** Class: broken promise.
 
 - **Found by:** A run of 400 real servers.
 - **Showed:** The log's store lost 60% of its processors for about 15 s. It got over 20,000 connections and ran out of descriptors. For five minutes after it had its processors back, the fleet stayed collapsed: 65,000 requests failed, and 7,397 outcomes were unknown.
@@ -14,5 +14,5 @@
   Rival committers add writes and listings, which the model lacks. We could not count those: the store's and the fronts' logs of those minutes were not kept.
 - **Not the cause:** The model gives the same on 81d06a91. But the real collapse began in a burst that [spent saved reads](../../decisions/bursts-read-directly.md), and so asked the store for up to two fifths more. That has been removed, and the storm came without it too.
 - **Again:** [Twice more](../../measurements/the-tail-at-full-size.md#the-rig), when that store lost 30 to 50% of its processors: at 750 pushes a second, and at the reference load. The last was without the saved reads, and lasted the nine minutes until we stopped it. 81d06a91's runs never had so slow a store.
-- **Left:** All of it. A fix needs one budget for a server's repeats, pings and reads of one index, which shrinks while none is answered. It must still pass an outage of 5 s unnoticed, which is what those repeats are for. That was too large for the end of a session.
-- **Test:** `TestFleetRecoversSoonAfterASlowStore` in `log/confirm` is expected to fail.
+- **Fix:** [One budget for repeats and pings, fewer reads of an index, and few new connections.](../../decisions/spare-requests.md) On 30 real servers, 303 failed requests became 2, and 2,462 connections 274. That entry has the cost. It was not run again on 400.
+- **Test:** `TestFleetRecoversSoonAfterASlowStore` in `log/confirm`; `TestStoreWithAQueueGetsFewSpareRequests`, `TestSilentStoreGetsOneSpareRequestASecond` and `TestSlowStoreFailsNoCallOfAServerThatIsAskedIfItIsReady` in `bucket/s3`; `TestStrangerIsNotGivenUpForASlowStore` in `cluster`.
