@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -25,9 +26,15 @@ type Issuer struct {
 
 // Trust makes the issuer's tokens, and those narrowed from them, the only valid ones. It may be called again with other keys.
 func (k *Keys) Trust(issuer *Issuer) {
-	next := &trust{issuer: issuer, since: time.Now()}
-	if last := k.trusted.Load(); last != nil && reflect.DeepEqual(last.issuer, issuer) {
-		next.since = last.since
+	next := &trust{issuer: issuer, since: time.Now(), known: map[Signer]bool{}}
+	if last := k.trusted.Load(); last != nil {
+		if reflect.DeepEqual(last.issuer, issuer) {
+			next.since = last.since
+		}
+		next.known = maps.Clone(last.known)
+	}
+	for _, signer := range issuer.signers() {
+		next.known[signer] = true
 	}
 	k.trusted.Store(next)
 }
@@ -35,8 +42,10 @@ func (k *Keys) Trust(issuer *Issuer) {
 // trust is who may sign, with the tokens that have passed under those rules.
 type trust struct {
 	// issuer is nil if the cluster's secret signs.
-	issuer   *Issuer
-	since    time.Time
+	issuer *Issuer
+	since  time.Time
+	// known has the public keys that have ever been trusted here.
+	known    map[Signer]bool
 	verified grantCache
 }
 

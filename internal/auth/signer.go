@@ -20,12 +20,7 @@ func (g *Grant) Signers() []Signer { return g.signers }
 // CheckSigners fails unless a token that rests on those keys would still be taken.
 func (k *Keys) CheckSigners(signers []Signer) error {
 	issuer := k.trusted.Load().issuer
-	var public []Signer
-	if issuer != nil {
-		for _, key := range issuer.Keys {
-			public = append(public, signerOf(key.Key, issuer))
-		}
-	}
+	public := issuer.signers()
 	isPublic := func(s Signer) bool { return slices.Contains(public, s) }
 	removed := func(s Signer) bool { return !isPublic(s) && !k.HasSecret([]Signer{s}) }
 	if slices.ContainsFunc(signers, removed) || (issuer != nil && !slices.ContainsFunc(signers, isPublic)) {
@@ -34,8 +29,26 @@ func (k *Keys) CheckSigners(signers []Signer) error {
 	return nil
 }
 
-// SetAt returns when the keys last changed. They cannot tell whether one that was in use later has been removed, or is new.
-func (k *Keys) SetAt() time.Time { return k.trusted.Load().since }
+// signers takes a nil issuer.
+func (i *Issuer) signers() (public []Signer) {
+	if i != nil {
+		for _, key := range i.Keys {
+			public = append(public, signerOf(key.Key, i))
+		}
+	}
+	return public
+}
+
+// maxKeyLag bounds the time that a new key takes to reach every server.
+const maxKeyLag = time.Hour
+
+// MayBeNew reports whether keys that are not trusted, but that another server took at some time, may be on their way here.
+func (k *Keys) MayBeNew(signers []Signer, takenAt time.Time) bool {
+	t := k.trusted.Load()
+	public := t.issuer.signers()
+	wasRemoved := func(s Signer) bool { return t.known[s] && !slices.Contains(public, s) }
+	return t.since.Before(takenAt) && time.Since(takenAt) < maxKeyLag && !slices.ContainsFunc(signers, wasRemoved)
+}
 
 // HasSecret reports whether one of the signers is among the secrets. The keys may be nil.
 func (k *Keys) HasSecret(signers []Signer) bool {

@@ -156,7 +156,7 @@ func (g *Gate) Ended(ctx context.Context, grant *auth.Grant, signers []auth.Sign
 	var undecided error
 	if len(signers) > 0 { // Before format 7 none were stored.
 		if err := g.Keys.CheckSigners(signers); err != nil {
-			if !g.Keys.SetAt().Before(validAt) || g.PreviousKeys.HasSecret(signers) {
+			if !g.Keys.MayBeNew(signers, validAt) || g.PreviousKeys.HasSecret(signers) {
 				return err.Error(), nil
 			}
 			undecided = errUnknownSigner // Expiry or revocation ends it, whoever signed it.
