@@ -283,6 +283,34 @@ func TestSuspensionWaitsForAChangeThatOnlyTouchesItsOwner(t *testing.T) {
 	}
 }
 
+func TestSuspensionDropsALandingThatWaitsFromItsOwnersFork(t *testing.T) {
+	for _, hasQueue := range []bool{false, true} {
+		for _, byID := range []bool{false, true} {
+			t.Run(fmt.Sprint("queue: ", hasQueue, ", by id: ", byID), func(t *testing.T) {
+				c := start(t, config{})
+				s := c.Servers[0]
+				work := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
+				administer(t, c, "repo", "fork", "acme/web", "globex/web")
+				before, change, source := work.ID("main").String(), work.Commit(files{"f": "2"}).String(), "fix"
+				work.Git("push", s.Remote("globex/web"), "main:fix")
+				if byID {
+					source = change
+				}
+				administer(t, c, "repo", "set", "acme/web", fmt.Sprintf(`protections=[{"pattern": "main", "required_checks": [{"name": "t"}], "queue": %t}]`, hasQueue))
+				tenant := c.Mint(auth.Grant{Repos: []string{"acme/*", "globex/*"}, Access: auth.Write})
+				if _, err := c.Kedge("landing", "add", "acme/web", source, "main", "--from", "globex/web", "--server", s.URL, "--token", tenant); err != nil {
+					t.Fatal(err)
+				}
+				confirmed(t, c, "owner", "suspend", "globex")
+				administer(t, c, "check", "report", "acme/web", change, "t", "success")
+				testcluster.Eventually(t, "the wait to end", func() bool { return administer(t, c, "landing", "list", "acme/web") == "" })
+				checkSays(t, administer(t, c, "log", "acme/web"), "globex is suspended")
+				checkSays(t, work.Git("ls-remote", s.Remote("acme/web"), "main"), before)
+			})
+		}
+	}
+}
+
 func TestSuspensionEndsAPurgeThatHasReachedItsOwner(t *testing.T) {
 	c := start(t, config{Servers: 2})
 	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})

@@ -143,7 +143,10 @@ func (l *Lander) requestOf(ctx context.Context, repo wal.Repo, w wal.Wait) (Requ
 			Message: stored.Message, Author: stored.Author, Committer: stored.Committer, Undated: stored.Undated,
 		},
 		Options: stored.Options, Identity: w.Request(), Arrived: time.Now(), Accounts: stored.Accounts, Administers: stored.Administers,
-		Grant: &auth.Grant{ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Agent: w.Agent, Expires: expires, Issued: stored.Issued, Owner: repo.Owner()},
+		Grant: &auth.Grant{
+			ID: stored.Token, Parents: stored.Parents, Subject: w.Actor, Agent: w.Agent, Expires: expires, Issued: stored.Issued,
+			Owner: repo.Owner(), OtherOwners: stored.OtherOwners,
+		},
 		Waits: true, Fork: stored.Fork, undoes: w.Undoes,
 	}
 	ended, err := l.Ended(ctx, r.Grant, stored.Signers, time.UnixMicro(stored.TrustedUnixMicros))

@@ -47,6 +47,8 @@ type storedOrder struct {
 	// These are stored from format 10 on.
 	Undated bool        `cbor:"203,keyasint,omitempty"`
 	Fork    *ForkBranch `cbor:"204,keyasint,omitempty"`
+	// OtherOwners is as in [auth.Grant].
+	OtherOwners []string `cbor:"205,keyasint,omitempty"`
 }
 
 // chargeAndWait is for a landing whose trial has added some bytes, or has found that it has landed.
@@ -75,6 +77,9 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, w
 	}
 	if t.Format() >= wal.Format9 {
 		stored.Issued = r.Grant.Issued
+	}
+	if t.Format() >= wal.Format10 {
+		stored.OtherOwners = r.Grant.OtherOwners
 	}
 	order, err := cbor.Marshal(stored)
 	if err != nil {
