@@ -79,7 +79,11 @@ func (s *Service) heedExpiry(ctx context.Context, note wal.ExpiryNote, written t
 	}
 	return j.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
 		if snap.Life == wal.Alive && snap.Descent.LifetimeSeconds > 0 {
-			if _, err := s.Forks.NoteExpiry(ctx, snap.State, s.untilNextLook(snap.State)); err != nil {
+			next, err := s.Forks.NoteExpiry(ctx, snap.State, s.untilNextLook(snap.State))
+			if err == nil {
+				err = s.config.Replicas.LookForEmpty(ctx, next)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -1,10 +1,14 @@
 package maintain
 
 import (
+	"context"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/repo/access"
@@ -97,6 +101,28 @@ func TestForkWhoseServerDiesLivesNoLonger(t *testing.T) {
 		time.Sleep(testLifetime - time.Second)
 		w.checkLife(child, wal.Alive)
 		time.Sleep(2 * time.Minute)
+		w.checkLife(child, wal.Deleted)
+	})
+}
+
+func TestForkEndsThoughTheStoreDropsItsNextNote(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s, looker := w.start(), w.start()
+		var isDropped atomic.Bool
+		looker.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
+			err := apply()
+			if strings.HasPrefix(call.Key, wal.ExpiryPrefix) && call.Op == buckettest.Put && !isDropped.Swap(true) {
+				must(0, w.bucket.Delete(ctx, call.Key))
+			}
+			return err
+		})
+		looker.ExpireForks(func() bool { return true })
+		s.pushMany(git.ID{}, 0, 1)
+		s.forkWithLifetime(child)
+		time.Sleep(testLifetime + 2*time.Minute)
+		if !isDropped.Load() {
+			t.Fatal("no note was dropped")
+		}
 		w.checkLife(child, wal.Deleted)
 	})
 }
