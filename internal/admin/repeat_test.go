@@ -139,3 +139,23 @@ func TestSecondRestoreOfABackupKeepsANewDefaultBranch(t *testing.T) {
 		t.Errorf("after a restore that was meant the default branch is %s; want main", got)
 	}
 }
+
+func TestUndeleteRemembersTheLastRestore(t *testing.T) {
+	for _, name := range []string{"acme/web", "acme/site"} {
+		t.Run(name, func(t *testing.T) {
+			s := newRestoreScene(t)
+			w := viaServer(t, s.c)
+			s.push()
+			first := result[admin.Imported](w, "import", "--replace", "acme/web", s.backup).Replaced.Position
+			s.commit()
+			want, remote := s.work.Listed(s.remote), s.c.Servers[0].Remote(name)
+			w.run("repo", "delete", "acme/web")
+			w.run("repo", "undelete", "acme/web", "--as", name)
+			again := fmt.Sprint("--again=", first)
+			w.fails(again, "import", "--replace", name, s.backup)
+			checkListed(t, s.work.Listed(remote), want)
+			w.run("import", "--replace", name, s.backup, again)
+			checkListed(t, s.work.Listed(remote), s.work.Listed(s.backup))
+		})
+	}
+}

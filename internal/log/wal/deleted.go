@@ -78,6 +78,8 @@ func (s *State) keepDeleted(e *Entry, withholdsLast bool) {
 			DefaultBranch: s.DefaultBranch, Settings: s.Settings, Hooks: s.OwnHooks(), Derived: s.Derived, Past: s.retainedPast(),
 			FormerDefaults: s.FormerDefaults,
 			DroppedFrom:    s.Dropped.From,
+			Restored:       s.Restores.Made,
+			Backup:         s.Restores.Backup,
 			Banned:         s.Log.Banned.Inherited,
 			Shortened:      s.Listings == ListingsShortened,
 			AlwaysSmall:    e.Format >= Format9 && !s.MayHaveOutgrown(),

@@ -46,6 +46,9 @@ type Fork struct {
 	Reports Reports `cbor:"170,keyasint,omitzero"`
 	// DroppedFrom is [Dropped.From], for an undelete.
 	DroppedFrom uint64 `cbor:"920,keyasint,omitempty"`
+	// Restored and Backup, from format 10 on, are [Restores.Made] and [Restores.Backup], for an undelete.
+	Restored Position `cbor:"1310,keyasint,omitempty"`
+	Backup   string   `cbor:"1311,keyasint,omitempty"`
 	// CopiesLFS says that its catalog names keys in the folder that takes this log's uploads.
 	CopiesLFS bool `cbor:"121,keyasint,omitempty"`
 	// Banned is what the source had banned. A [DeletedRepo] has only what its name has not.
@@ -138,6 +141,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		}
 		s.Gate.Reports = f.Reports
 		s.Dropped.From = f.DroppedFrom
+		s.Restores.Made, s.Restores.Backup = min(f.Restored, s.Position), f.Backup
 	}
 	event := Event{Kind: kind}
 	f.Leftovers.clear(s, e, &event)

@@ -63,7 +63,7 @@ func (p Past) ShiftFor(to *State) Position {
 // ShiftPast moves the beginning of an undelete's past to a later position, and the rest behind it. Long gaps are shortened:
 // a log that repeated a skip would pass the positions that are kept for the bucket's copy.
 func (f *Fork) ShiftPast(by Position) {
-	was, defaults := f.Past, f.FormerDefaults
+	was, defaults, restored := f.Past, f.FormerDefaults, f.Restored
 	f.Past, f.FormerDefaults = slices.Clone(was), slices.Clone(defaults)
 	for i := range f.Past {
 		g := &f.Past[i]
@@ -74,6 +74,9 @@ func (f *Fork) ShiftPast(by Position) {
 			if i == 0 || former.Before >= g.First {
 				f.FormerDefaults[n].Before = former.Before + by
 			}
+		}
+		if restored >= g.First {
+			f.Restored = restored + by
 		}
 		g.First += by
 		g.Last += by
