@@ -380,6 +380,7 @@
 1. [`repair` succeeded though a fork had lost its pin](bugs/fixed/repair-passes-a-lost-pin.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
+1. [After an undelete, a repeated restore deleted the pushes since the first](bugs/fixed/repeated-restore-after-an-undelete-deletes-pushes.md)
 1. [A repeated restore deleted the pushes since the first](bugs/fixed/repeated-restore-deletes-later-pushes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
 1. [One `git push` applied twice, or to a later repository than its LFS objects](bugs/fixed/reposted-push.md)
@@ -770,6 +771,7 @@
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)
 1. [A subject that was read with a byte-order mark was not revoked](bugs/fixed/subject-with-a-bom-is-not-revoked.md)
 1. [Whoever knew an LFS object's id could read an upload that was meant for a deleted repository](bugs/fixed/successor-reads-a-stale-lfs-upload.md)
+1. [A change that waited to land from a suspended owner's fork landed](bugs/fixed/suspended-forks-change-still-lands.md)
 1. [A suspended tenant could delete its owner's webhooks](bugs/fixed/suspended-tenant-deletes-its-hooks.md)
 1. [An undelete gives a name an object that it bans](bugs/fixed/undelete-brings-back-purged-object.md)
 1. [In an upgrade, a running old server was taken for dead](bugs/fixed/upgrade-forgets-running-old-servers.md)
@@ -886,6 +888,7 @@
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
 1. [A drain failed a running `import --replace`](bugs/fixed/drain-fails-a-restore.md)
+1. [A fork outlived its lifetime if the store dropped one note](bugs/fixed/dropped-note-keeps-a-fork-alive.md)
 1. [A peer said that it had written an earlier build's list of files in use, and had not](bugs/fixed/earlier-builds-list-not-written.md)
 1. [An early refusal closed its connection without saying so](bugs/fixed/early-answer-closes-unannounced.md)
 1. [Deletions that delete nothing are logged past every limit](bugs/fixed/empty-deletions-pass-limits.md)
@@ -905,6 +908,7 @@
 1. [A server's first listing of refs could break off](bugs/fixed/first-listing-breaks-off.md)
 1. [One flipped bit in the format level stopped the whole backup](bugs/fixed/flipped-level-stops-the-copy.md)
 1. [A new copy or mirror waited for a mistyped host for ever](bugs/fixed/follow-waits-for-a-mistyped-host.md)
+1. [A following mirror exited if the other host's LFS server was down](bugs/fixed/follower-exits-in-an-lfs-outage.md)
 1. [A following mirror exited if its source restarted in the first pass](bugs/fixed/follower-exits-when-its-source-restarts.md)
 1. [A mirror suspended an owner that had finished moving](bugs/fixed/follower-suspends-an-owner-that-has-moved.md)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/fixed/forbidden-lfs-upload-stops-a-mirror.md)
@@ -1032,6 +1036,7 @@
 1. [A `gc` failed when another server died](bugs/fixed/relayed-gc.md)
 1. [A clone of a release branch was sent all of main again](bugs/fixed/release-branch-fetches-all-again.md)
 1. [Old forks are listed only a week after the level is raised](bugs/fixed/relisting-waits-a-period.md)
+1. [Landings whose key had been removed waited for 12 hours, and could stop a queue](bugs/fixed/removed-key-leaves-landings-waiting.md)
 1. [A fork that was made during its ancestor's damage acknowledged no push after the repair](bugs/fixed/renewed-copies-hang-a-fork.md)
 1. [A lost ref table could not be repaired once its repository had returned to the name that owns it](bugs/fixed/repair-fails-after-a-rename-back.md)
 1. [A deleted fork's lost pin could not be repaired once its name had been taken](bugs/fixed/repair-fails-after-undelete-as.md)

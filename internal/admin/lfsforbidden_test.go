@@ -1,10 +1,16 @@
 package admin_test
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
@@ -37,5 +43,57 @@ func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
 		if !getsMain(status) {
 			t.Errorf("a %d held back main, which needs no LFS object", status)
 		}
+	}
+}
+
+func TestFollowerWaitsOutAnOutageOfTheLFSServer(t *testing.T) {
+	needsLFS(t)
+	for name, fail := range map[string]func(http.ResponseWriter){
+		"503": func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) },
+		"502 with a message": func(w http.ResponseWriter) {
+			w.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+			w.WriteHeader(http.StatusBadGateway)
+			fmt.Fprint(w, `{"message": "back soon"}`)
+		},
+		"a broken connection": func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, work := oneCommit(t)
+			c.Env = []string{"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=lfs.transfer.maxretries", "GIT_CONFIG_VALUE_0=1"}
+			work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+			w.run("import", "acme/web", work.Dir)
+			var isOver atomic.Bool
+			target := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
+				switch {
+				case !strings.Contains(r.URL.Path, "/lfs/"):
+					return false
+				case isOver.Load():
+					answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+					fmt.Fprintf(answer, `{"objects": [{"oid": %q, "size": 4}]}`, oidOf("logo"))
+				default:
+					fail(answer)
+				}
+				return true
+			})
+			follower := w.command("mirror", "acme/web", target.url, "--push", "--follow=50ms", "--work-dir", t.TempDir())
+			said, _ := follower.StderrPipe()
+			if err := follower.Start(); err != nil {
+				t.Fatal(err)
+			}
+			var all strings.Builder
+			for lines := bufio.NewScanner(said); !strings.Contains(all.String(), "Trying again"); all.WriteString(lines.Text() + "\n") {
+				if !lines.Scan() {
+					t.Fatalf("it ended: %v: %s", follower.Wait(), &all)
+				}
+			}
+			if strings.Contains(all.String(), "hunter2") {
+				t.Errorf("it printed the password: %s", &all)
+			}
+			isOver.Store(true)
+			testcluster.Eventually(t, "main to be copied", func() bool { return strings.Contains(work.Git("ls-remote", target.dir), "heads/main") })
+			if err := errors.Join(follower.Process.Signal(syscall.SIGTERM), follower.Wait()); err != nil {
+				t.Errorf("got %v; want SIGTERM to end it well", err)
+			}
+		})
 	}
 }

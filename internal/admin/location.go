@@ -87,5 +87,7 @@ func (l location) redact(text string) string {
 	if l.user == nil {
 		return text
 	}
-	return strings.ReplaceAll(text, l.user.String()+"@", "")
+	password, _ := l.user.Password()
+	// Git LFS 3.3 prints the URL's fields in its words for a 503.
+	return strings.NewReplacer(l.user.String()+"@", "", "&{"+l.user.Username()+" "+password+" ", "&{").Replace(text)
 }

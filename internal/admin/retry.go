@@ -82,14 +82,14 @@ func retry(ctx context.Context, progress func(string), workDone func() int, atte
 var hostDown = regexp.MustCompile(`returned error: (5\d\d|429)|Failed to connect|Could not resolve host|Connection (refused|reset|timed out|closed)|` +
 	`early EOF|unexpected disconnect|Empty reply from server|transfer closed|RPC failed; (curl \d+|HTTP (5\d\d|429))`)
 
-// isHostDown reports whether Git has failed for want of an answer.
+// isHostDown reports whether Git or Git LFS has failed for want of an answer.
 func isHostDown(err error) bool {
 	failure, ok := errors.AsType[*gitError](err)
-	return ok && hostDown.MatchString(failure.said)
+	return (ok && hostDown.MatchString(failure.said)) || errors.Is(err, errLFSDown)
 }
 
-// noConnection matches what Git says if nothing listens at an address, or a name is unknown.
-var noConnection = regexp.MustCompile(`Failed to connect|Could not resolve host`)
+// noConnection matches what Git or Git LFS says if nothing listens at an address, or a name is unknown.
+var noConnection = regexp.MustCompile(`Failed to connect|Could not resolve host|dial tcp`)
 
 // IsUnreached reports whether an error says that no connection could be made.
 func IsUnreached(err error) bool {
