@@ -223,15 +223,12 @@
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
 1. [Some fetches are still sent far more than by stock Git](bugs/open/fetches-still-larger-than-stock.md) (partly fixed)
-1. [A fork takes 29 s to be refused while the store's writes fail](bugs/open/fork-outlasts-an-outage.md) (partly fixed)
 1. [Long reads of a huge history crawl until upkeep has settled](bugs/open/full-clone-without-a-graph.md) (partly fixed)
 1. [Kedge cannot free room on a store that is full](bugs/open/full-store-cannot-be-freed.md) (partly fixed)
-1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/open/full-store-queues-forks.md) (partly fixed)
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
 1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
-1. [One hung connection fails a fork, an undelete or a change of limits](bugs/open/hung-connection-fails-a-fork.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Git never waits and repeats a push that is over a rate](bugs/open/limited-push-is-never-retried.md)
@@ -242,19 +239,17 @@
 1. [An overload cuts off pushes that are already logged](bugs/open/overload-cuts-off-logged-pushes.md)
 1. [Under an overload of clones, few finish before their clients give up](bugs/open/overload-of-long-requests-finishes-few.md)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
-1. [When part of the store is full, no push is refused](bugs/open/part-of-the-store-is-full.md)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
-1. [The access log counts a slow swap as `queued`](bugs/open/slow-swap-is-logged-as-queued.md)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
+1. [A clone waits a minute for a store that throttles every read](bugs/open/throttled-read-waits-a-minute.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
-1. [An undelete takes over a minute to be refused while the store holds its swaps](bugs/open/undelete-outlasts-an-outage.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
 1. [Many watched repositories fill the memory before any is folded](bugs/open/watched-repositories-refuse-pushes.md)
 
@@ -893,6 +888,7 @@
 1. [An early refusal closed its connection without saying so](bugs/fixed/early-answer-closes-unannounced.md)
 1. [Deletions that delete nothing are logged past every limit](bugs/fixed/empty-deletions-pass-limits.md)
 1. [An erased repository's LFS object stays in the bucket for a fork that never had it](bugs/fixed/erased-repositorys-lfs-object-is-pinned.md)
+1. [When part of the store failed, some requests took 16 to 37 s, and an upload that applied was called failed](bugs/fixed/every-route-in-every-outage.md)
 1. [Every server that was in demand copied the large blobs](bugs/fixed/every-server-copies-large-blobs.md)
 1. [The store's `ExpiredToken` failed pushes and fetches](bugs/fixed/expired-token-fails-requests.md)
 1. [Branches did not expire in a repository that was pushed to seldom but steadily](bugs/fixed/expiry-never-due.md)
@@ -913,6 +909,7 @@
 1. [A mirror suspended an owner that had finished moving](bugs/fixed/follower-suspends-an-owner-that-has-moved.md)
 1. [One LFS upload that gets 403 stops `mirror --push` for every ref](bugs/fixed/forbidden-lfs-upload-stops-a-mirror.md)
 1. [An idle fork was merged for ever](bugs/fixed/fork-merges-for-ever.md)
+1. [A fork takes 29 s to be refused while the store's writes fail](bugs/fixed/fork-outlasts-an-outage.md)
 1. [A fork passed its owner's limit of refs](bugs/fixed/fork-passes-the-refs-limit.md)
 1. [A busy repository's first fork took over 15 s once writes were 200 ms late](bugs/fixed/fork-waits-for-the-primary.md)
 1. [A fork of one branch refused honest landings once its parent was gone](bugs/fixed/fork-without-its-parent-refuses-landings.md)
@@ -923,6 +920,7 @@
 1. [A cache that was full for a moment stopped copying for ten minutes](bugs/fixed/full-cache-pauses-the-copy.md)
 1. [A `gc` that finds no disk says only "try again shortly"](bugs/fixed/full-disk-is-not-named.md)
 1. [On a full store, a landing was never refused](bugs/fixed/full-store-never-refuses-landings.md)
+1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/fixed/full-store-queues-forks.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [On a full store, `gc --bucket` took 12 s to fail](bugs/fixed/gc-fails-slowly-on-a-full-store.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
@@ -934,6 +932,7 @@
 1. [The history of a branch with many landings could not be listed](bugs/fixed/history-of-many-landings.md)
 1. [An erased repository's empty `hooks/` keys outlast sweeps](bugs/fixed/hook-markers-outlast-sweeps.md)
 1. [A webhook whose host resolves to a private address is accepted, and gets nothing](bugs/fixed/hook-to-a-private-name-is-silent.md)
+1. [One hung connection fails a fork, an undelete or a change of limits](bugs/fixed/hung-connection-fails-a-fork.md)
 1. [A backup with one large merge could not be imported](bugs/fixed/import-large-merge.md)
 1. [An import could not bring its alias pair if another new ref had a namesake](bugs/fixed/import-of-an-alias-fails-beside-an-unrelated-tag.md)
 1. [An import made parts that it did not need, and gave up on a folder that had moved](bugs/fixed/import-parts-needless-or-missing.md)
@@ -1000,6 +999,7 @@
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/fixed/overload-slows-the-failover.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
+1. [When part of the store is full, no push is refused](bugs/fixed/part-of-the-store-is-full.md)
 1. [A pass did not report the source's loss of an empty key](bugs/fixed/pass-misses-a-lost-marker.md)
 1. [Passes of the copy never found bytes that changed under the same ETag](bugs/fixed/pass-trusts-an-etag.md)
 1. [A restore's pause could fail a landing](bugs/fixed/pause-fails-landings.md)
@@ -1079,6 +1079,7 @@
 1. [A store that is too slow for its load draws more requests, and stays down](bugs/fixed/slow-store-draws-a-storm.md)
 1. [On a slow store, healthy servers gave up on each other and broke off pushes](bugs/fixed/slow-store-makes-rivals.md)
 1. [After an outage, a slow store was never used again](bugs/fixed/slow-store-never-recovers.md)
+1. [The access log counts a slow swap as `queued`](bugs/fixed/slow-swap-is-logged-as-queued.md)
 1. [A small change to a very large file needed disk for its uncompressed size](bugs/fixed/small-push-finds-no-disk.md)
 1. [If the snapshot pack does not fit the disk, gc fails](bugs/fixed/snapshot-pack-outgrows-the-disk.md)
 1. [Five owners' huge webhook bodies filled the heap, and another's requests were cut off](bugs/fixed/spare-room-fills-the-heap.md)
@@ -1109,6 +1110,7 @@
 1. [An undelete forgot which packs were never searched](bugs/fixed/undelete-forgets-unsearched-packs.md)
 1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
 1. [An undelete left waiting landings with no end](bugs/fixed/undelete-leaves-a-wait-with-no-end.md)
+1. [An undelete takes over a minute to be refused while the store holds its swaps](bugs/fixed/undelete-outlasts-an-outage.md)
 1. [An undelete under a name that had been used left its history behind](bugs/fixed/undelete-to-a-used-name-drops-history.md)
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)

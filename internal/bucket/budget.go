@@ -57,6 +57,21 @@ func Spend(ctx context.Context, begun time.Time, err error) {
 	b.through = now
 }
 
+// SpendOver is [Spend] for a wait on others' small calls. If that has outlasted a limit, one of them has failed, however it has ended.
+func SpendOver(ctx context.Context, limit time.Duration, begun time.Time, err error) {
+	if time.Since(begun) > limit {
+		err = ErrUnavailable
+	}
+	Spend(ctx, begun, err)
+}
+
+// SpendIfFailed is [Spend] for a wait on others' work, which may rightly be long. It is paid for if any call has given up meanwhile.
+func SpendIfFailed(ctx context.Context, b Bucket, begun time.Time) {
+	if m, ok := b.(*Monitor); ok && m.gaveUpSince(begun) {
+		Spend(ctx, begun, ErrUnavailable)
+	}
+}
+
 // ticksLeft returns for how long the next wait may last, or zero if the budget asks no more of it than of any.
 func ticksLeft(ctx context.Context) int {
 	b, ok := ctx.Value(budgetKey{}).(*budget)

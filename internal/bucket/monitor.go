@@ -79,6 +79,8 @@ type Monitor struct {
 	answered time.Time
 	// lastAnswer is the same, whatever has failed since.
 	lastAnswer time.Time
+	// lastGivenUp is when a call last ended with [ErrUnavailable].
+	lastGivenUp time.Time
 	// lastAsked is when [Monitor.AfterSilence] last sent a read.
 	lastAsked time.Time
 	// readTimes has how long the last small reads took, the latest first.
@@ -252,6 +254,15 @@ func (m *Monitor) note(err error) {
 	case !errors.Is(err, context.Canceled): // A caller that leaves says nothing of the store.
 		m.answered = time.Time{}
 	}
+	if errors.Is(err, ErrUnavailable) {
+		m.lastGivenUp = time.Now()
+	}
+}
+
+func (m *Monitor) gaveUpSince(t time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.lastGivenUp.After(t)
 }
 
 // IsAnswer reports whether err is what a working store may say.

@@ -26,9 +26,10 @@ const (
 	// A prefix is forgotten when nobody waits for it, and it has refused nothing for forgetTime.
 	forgetTime = 10 * time.Second
 	// A prefix is not waited for once it has refused deadRefusals reads in a row, and answered none for deadTime.
-	// If it has answered none since it began to refuse, urgent reads wait only for [GiveUpAfter].
-	deadRefusals = 96
-	deadTime     = time.Minute
+	// If it has answered none since it began to refuse, urgent reads wait only for urgentRefusals and [GiveUpAfter].
+	urgentRefusals = 32
+	deadRefusals   = 96
+	deadTime       = time.Minute
 	// A store can also throttle one key. So one that is refused apartRefusals times in a row is paced
 	// apart, as if it were a prefix. A prefix has up to maxApartKeys such keys, and counts for up to maxCountedKeys.
 	apartRefusals  = 16
@@ -117,11 +118,11 @@ func (l *line) beginGap() {
 }
 
 func (t *throttle) isHopeless(p *place) bool {
-	patience := deadTime
+	patience, refusals := deadTime, deadRefusals
 	if p.priority == Urgent && !t.hasAnswered {
-		patience = GiveUpAfter
+		patience, refusals = GiveUpAfter, urgentRefusals
 	}
-	return t.streak >= deadRefusals && time.Since(t.silentSince) >= patience && time.Since(p.begun) >= GiveUpAfter
+	return t.streak >= refusals && time.Since(t.silentSince) >= patience && time.Since(p.begun) >= GiveUpAfter
 }
 
 // with calls f under the lock if a key's prefix is being throttled, and then lets through whose turn it is.
@@ -243,7 +244,7 @@ func (ts *throttles) refused(key string, p *place, took time.Duration) (hopeless
 	t.roundTrip += (min(max(took, minRoundTrip), maxGap) - t.roundTrip) / 8
 	t.lastRefusal = time.Now()
 	t.streak++
-	if t.streak >= deadRefusals {
+	if t.streak >= urgentRefusals {
 		t.lines[Bulk].turnAway(t.isHopeless)
 		t.lines[Urgent].turnAway(t.isHopeless)
 	}
@@ -269,6 +270,7 @@ func (ts *throttles) blamedLocked(key string) *throttle {
 	own.share = t.share
 	own.roundTrip = t.roundTrip
 	own.streak = apartRefusals
+	own.silentSince = t.silentSince
 	// The prefix is left as if it had not had those refusals.
 	t.share = max(0, 1-(1-t.share)/math.Pow(1-1.0/shareReads, apartRefusals))
 	t.streak = max(0, t.streak-apartRefusals)

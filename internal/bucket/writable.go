@@ -3,52 +3,35 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"sync/atomic"
-
-	"golang.org/x/sync/singleflight"
 )
 
 const (
-	trialKey = probePrefix + "write"
+	// TrialKey is for a write that only shows whether the store takes any.
+	TrialKey = probePrefix + "write"
 	// trialBytes is about the size of an index.
 	trialBytes = 16 << 10
+	// noVersion is one that no object has.
+	noVersion Version = `"00000000000000000000000000000000"`
 )
+
+var trialBody [trialBytes]byte
 
 // ErrNoWrites is an [ErrUnavailable] of writes alone. A store that is over its quota
 // refuses them, and a Ceph that is full holds them until it has room. Both still serve reads.
 var ErrNoWrites = fmt.Errorf("%w for writes, and may be full", ErrUnavailable)
 
-// Writable lets a server refuse a change outright while its store takes no writes. Once
-// a change has been submitted, its outcome could only be called unknown.
-type Writable struct {
-	doubted atomic.Bool
-	trials  singleflight.Group
+// TryPut writes a small object that means nothing.
+func TryPut(ctx context.Context, b Bucket, key string) error {
+	return b.Put(ctx, key, bytes.NewReader(trialBody[:]), trialBytes)
 }
 
-// Doubt notes that something was not written in time.
-func (w *Writable) Doubt() { w.doubted.Store(true) }
-
-// Check costs nothing unless there is doubt. Then it waits for a small write, which
-// callers share, and fails with [ErrNoWrites] if that does.
-func (w *Writable) Check(ctx context.Context, b Bucket) error {
-	if !w.doubted.Load() {
+// TrySwap is for a prefix under which nothing may be left. It sends a swap whose condition cannot hold, and returns nil if the store says so.
+func TrySwap(ctx context.Context, b Bucket, key string) error {
+	_, err := SwapSurely(ctx, b, key, noVersion, trialBody[:])
+	if errors.Is(err, ErrConflict) || errors.Is(err, ErrReplaced) {
 		return nil
 	}
-	trial := w.trials.DoChan(trialKey, func() (any, error) {
-		// The write outlives any one caller, and gives up by itself.
-		if err := b.Put(context.Background(), trialKey, bytes.NewReader(make([]byte, trialBytes)), trialBytes); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNoWrites, err)
-		}
-		w.doubted.Store(false)
-		return nil, nil
-	})
-	ctx, done := Wait(ctx, b)
-	defer done()
-	select {
-	case result := <-trial:
-		return result.Err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return err
 }

@@ -8,7 +8,6 @@ import (
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/random"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 const (
@@ -27,7 +26,7 @@ func swapping(ctx context.Context, attempt func() (again bool, _ error)) error {
 		switch {
 		case !again || paused > bucket.GiveUpAfter || swaps == maxSwaps:
 			return err
-		case !errors.Is(err, retry.ErrTransient):
+		case !errors.Is(err, bucket.ErrTransient):
 			swaps++
 			continue
 		}

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
-	"kedge.dev/kedge/internal/bucket/retry"
 )
 
 func TestSwapOutlastsABriefOutage(t *testing.T) {
@@ -17,7 +17,7 @@ func TestSwapOutlastsABriefOutage(t *testing.T) {
 			b.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
 				if call.Op == buckettest.Swap && time.Now().Before(until) {
 					swaps++
-					return retry.ErrTransient
+					return bucket.ErrTransient
 				}
 				return apply()
 			})

@@ -2,11 +2,13 @@ package propose
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -42,8 +44,10 @@ func (p *Proposer) checkBeginning(ctx context.Context, expected *Beginning) erro
 		return p.set.commits.CheckBeginning(ctx, p.Repo(), head)
 	}
 	cost.Of(ctx).Pause()
+	begun := time.Now()
 	select {
 	case <-expected.done:
+		bucket.Spend(ctx, begun, expected.err)
 		return expected.err
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -49,7 +49,7 @@ type Set struct {
 	config   Config
 	peers    replica.Peers
 	storage  *bucket.Monitor
-	writable bucket.Writable
+	doubts   doubts
 	isUnsafe atomic.Bool
 	commits  *commit.Service
 	seconds  prometheus.Observer

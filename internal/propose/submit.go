@@ -2,14 +2,12 @@ package propose
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kedge.dev/kedge/internal/base/phase"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -108,11 +106,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 
 // check gives an entry its format, and refuses one that could only time out.
 func (p *Proposer) check(ctx context.Context, base *wal.State, e *wal.Entry, expected *Beginning) error {
-	err := p.set.CheckWritable(ctx)
-	if errors.Is(err, bucket.ErrUnsafeRule) && p.Repo().Reserved() { // A token can still be revoked.
-		err = p.set.writable.Check(ctx, p.set.storage)
-	}
-	if err != nil {
+	if err := p.set.CheckWritable(ctx, p.Repo()); err != nil {
 		return err
 	}
 	if err := p.set.config.Level.BeforeWrite(ctx); err != nil {
@@ -176,16 +170,5 @@ func (p *Proposer) stamp(base *wal.State, e wal.Entry) (wal.Proposal, error) {
 	return proposal, err
 }
 
-// CheckWritable refuses a change while the store takes no writes, or would lose them. It costs nothing until [Set.DoubtWritable] is called.
-func (s *Set) CheckWritable(ctx context.Context) error {
-	if s.isUnsafe.Load() {
-		return bucket.ErrUnsafeRule
-	}
-	return s.writable.Check(ctx, s.storage)
-}
-
 // SetUnsafe says whether changes to repositories fail with [bucket.ErrUnsafeRule].
 func (s *Set) SetUnsafe(isUnsafe bool) { s.isUnsafe.Store(isUnsafe) }
-
-// DoubtWritable notes that a change got no verdict in time.
-func (s *Set) DoubtWritable() { s.writable.Doubt() }

@@ -12,9 +12,9 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/sync/errgroup"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/base/phase"
+	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -25,6 +25,8 @@ const (
 	// entry's bytes need at slowBytesPerSecond. Clients are promised that limit.
 	decideTimeout      = 12 * time.Second
 	slowBytesPerSecond = 1 << 20
+	// briefOutage is the longest that only delays a request.
+	briefOutage = 5 * time.Second
 	// submitGrace lets a forwarded call finish when the verdict has arrived before its
 	// answer, because cancelling a call closes its connection.
 	submitGrace = 50 * time.Millisecond
@@ -39,14 +41,16 @@ var ErrForgotten = replica.Unknown(errors.New("the log has moved too far to tell
 // from a peer or a poll, has the replica apply the new records. Its state, which holds
 // committed entries only, remembers the verdict.
 func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Verdict, err error) {
-	cost.Of(ctx).Pause()
 	deciding, cancel := context.WithTimeout(ctx, decideTimeout+time.Duration(len(proposal.Bytes))*time.Second/slowBytesPerSecond)
 	defer cancel()
-	defer func() {
-		if err != nil && deciding.Err() != nil && ctx.Err() == nil {
-			p.set.DoubtWritable()
+	deciding, stop := p.set.storage.Wait(deciding) // Its waits share what is left of the request's budget.
+	defer stop()
+	defer func(begun time.Time) {
+		if err != nil && (errors.Is(err, bucket.ErrUnavailable) || time.Since(begun) >= decideTimeout/2) {
+			p.set.DoubtWritable(p.Repo(), begun)
 		}
-	}()
+		bucket.SpendOver(ctx, min(briefOutage+2*p.set.LastSwapTime(), bucket.GiveUpAfter), begun, err)
+	}(time.Now())
 	sending, stopSending := context.WithCancel(p.Context())
 	defer time.AfterFunc(submitGrace, stopSending)
 
@@ -130,8 +134,9 @@ func (p *Proposer) send(ctx context.Context, proposal wal.Proposal, known commit
 	}
 	if head, committer, err := p.set.commits.Submit(ctx, p.Repo(), proposal, known); err == nil {
 		timeline.Add(phase.Forwarding, time.Since(sent)-head.Held())
-		timeline.Add(phase.Queued, head.Held()-head.Took())
-		timeline.Add(phase.Swapping, head.Took())
+		swapping := cmp.Or(head.Took(), head.Held()) // A swap that was given up, and then found to have landed, is not timed.
+		timeline.Add(phase.Queued, head.Held()-swapping)
+		timeline.Add(phase.Swapping, swapping)
 		timeline.Note(slog.String("committer", committer.Name))
 		p.Learn(head, committer)
 	}
@@ -155,12 +160,16 @@ func (p *Proposer) witness(ctx context.Context, state *wal.State, since time.Tim
 // Vouch returns nil once a receipt that was found in a state may be given to a client. It is for those who did not
 // propose the entry, and so have not waited for what [Proposer.Submit] does. Any error is a [replica.ErrUnknown].
 func (p *Proposer) Vouch(ctx context.Context, state *wal.State, receipt *wal.Receipt) error {
-	err := p.witness(ctx, state, time.Now())
+	begun := time.Now()
+	err := p.witness(ctx, state, begun)
 	if err == nil {
 		err = p.makeDurable(ctx, receipt.Verdict.Position)
 	}
 	if head, _ := p.Latest(); err == nil && head.Index.Swaps == 1 {
 		err = p.ensureName(ctx)
+	}
+	if errors.Is(err, bucket.ErrUnavailable) {
+		p.set.DoubtWritable(p.Repo(), begun)
 	}
 	if err != nil {
 		return replica.Unknown(err)

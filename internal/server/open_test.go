@@ -71,26 +71,6 @@ func (s *site) startMesh(havePeers bool, names ...string) (nodes []*node) {
 
 func isUnknown(err error) bool { return err != nil && strings.Contains(err.Error(), "unknown_outcome") }
 
-func TestChangesAreRefusedOncePartOfTheStoreIsFull(t *testing.T) {
-	thirdCommit := func(prefix string) (err error) {
-		atSite(t, func(s *site) {
-			n := s.start()
-			n.create(openRepo)
-			time.Sleep(time.Minute)
-			n.failWrites(prefix)
-			for i := range 3 {
-				_, err = n.ask("POST "+apiOf(openRepo)+"/commits", adding(fmt.Sprint("file", i)))
-			}
-		})
-		return err
-	}
-	if err := thirdCommit(""); !strings.Contains(fmt.Sprint(err), "503") {
-		t.Fatalf("on a store that is all full, got %v; want a refusal", err)
-	}
-	err := thirdCommit("index/")
-	knownbug.ShowsIf(t, "part-of-the-store-is-full", isUnknown(err), fmt.Sprint(err))
-}
-
 func TestPassedChangeLandsThoughTheFirstServerCannotWrite(t *testing.T) {
 	lands := func(canWrite bool) (landed bool) {
 		atSite(t, func(s *site) {

@@ -67,16 +67,21 @@ type world struct {
 type testServer struct {
 	*server
 	address string
+	dial    func(_ context.Context, network, address string) (net.Conn, error)
 	bucket  *buckettest.Memory
 	// wrap, unless nil, is to change the next request before it is routed.
 	wrap atomic.Pointer[func(*http.Request) *http.Request]
 }
 
-func newWorld(t *testing.T, options ...func(*Config)) *world {
+func newEmptyWorld(t *testing.T, options ...func(*Config)) *world {
 	w := &world{T: t, options: options, keys: must(auth.ParseKeys(auth.NewSecret()))}
 	w.keys.Now = w.now
 	w.admin = must(w.keys.Mint(auth.Grant{Subject: owner, Repos: []string{"*"}, Access: auth.Admin, Expires: time.Now().AddDate(1, 0, 0)}))
-	store := buckettest.NewMemory()
+	return w
+}
+
+func newWorld(t *testing.T, options ...func(*Config)) *world {
+	w, store := newEmptyWorld(t, options...), buckettest.NewMemory()
 	w.other = w.start(store.Client(), nil)
 	w.tested = w.start(store.Client(), watchedPeers{submitted: &w.submitted})
 	return w
@@ -85,12 +90,17 @@ func newWorld(t *testing.T, options ...func(*Config)) *world {
 func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.clock.Load())) }
 
 func (w *world) start(b *buckettest.Memory, others peers) *testServer {
+	return w.startOn(b, b, others, must(net.Listen("tcp", "127.0.0.1:0")))
+}
+
+// startOn starts a server that reaches b through a wrapper.
+func (w *world) startOn(b *buckettest.Memory, through bucket.Bucket, others peers, listener net.Listener) *testServer {
 	config := Config{Keys: w.keys, Retain: time.Hour, WebhookPrivate: true, Now: time.Now, Log: slog.New(slog.DiscardHandler)}
 	for _, change := range w.options {
 		change(&config)
 	}
 	s := &testServer{server: &server{Config: config, metrics: prometheus.NewRegistry()}, bucket: b}
-	s.fence = fence.New(fence.Config{Bucket: b})
+	s.fence = fence.New(fence.Config{Bucket: through})
 	s.server.bucket = bucket.Monitored(s.fence)
 	s.level = newestLevel(w.Context(), b)
 	s.dataKey = datakey.Random()
@@ -103,7 +113,10 @@ func (w *world) start(b *buckettest.Memory, others peers) *testServer {
 		}),
 	})
 	routes := s.refuseWhileStopped(s.clientRoutes(http.NotFoundHandler()))
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	s.dial = new(net.Dialer).DialContext
+	if pipes, ok := listener.(pipes); ok {
+		s.dial = pipes.dial
+	}
 	web, _ := s.serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if wrap := s.wrap.Swap(nil); wrap != nil {
 			r = (*wrap)(r)
@@ -202,7 +215,7 @@ func (w *world) try(on *testServer, method, path, body string) (string, error) {
 	request := must(http.NewRequestWithContext(w.Context(), method, "http://"+on.address+client.AnySince(method, path), strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+w.admin)
 	request.Close = true
-	response := must(http.DefaultClient.Do(request))
+	response := must((&http.Client{Transport: &http.Transport{DialContext: on.dial}}).Do(request))
 	defer response.Body.Close()
 	answer := string(must(io.ReadAll(response.Body)))
 	if response.StatusCode >= http.StatusBadRequest {

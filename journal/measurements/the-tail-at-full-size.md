@@ -115,7 +115,7 @@ Without full clones, 81d06a91 cost $4.20 to $4.50 an hour. The turns with no swi
 | 750 pushes a second, and then 2,250, with no clones | 400 servers | For 15 s nothing failed, and a loop took 500 ms. Then the log's store, which had lost 40%, ran out of descriptors. Nearly all failed until the run ended, a minute after the overload. | [the storm](../bugs/fixed/slow-store-draws-a-storm.md) |
 | 12,400 pushes a second, and then 37,200 for two minutes | 4 servers | About 7,000 were accepted, and then 6,000. The rate was back within 10 s. One shard ran out of descriptors, and had all 59 unknown outcomes. The recorder had no violation. | [overload](../bugs/open/overload-slows-the-committer.md) |
 | 12,400 a second for 30 s | 4 others | 81d06a91 took 10,010, and format 10 took 10,250. | |
-| one of two stores of data fills its disk, and so dies | 4 servers | For 18 s no push was refused, and all 18,157 ended unknown. A quota on one of nine stores was hidden by the storm. | [part of the store](../bugs/open/part-of-the-store-is-full.md) |
+| one of two stores of data fills its disk, and so dies | 4 servers | For 18 s no push was refused, and all 18,157 ended unknown. A quota on one of nine stores was hidden by the storm. | [part of the store](../bugs/fixed/part-of-the-store-is-full.md) |
 | the reference load, with no peers | 300 servers | **About 80% of pushes failed,** and every depth-1 clone. Last time none did. | [no peers](../bugs/open/large-fleet-without-peers.md) |
 | 6,000 pushes and 75 sparse checkouts a second | 13 servers | **95% of checkouts timed out,** and 3.5% of pushes were refused. The run began before the import had its snapshot pack. [That is mended](../decisions/trees-first.md), but was not run again here. | [long requests](../bugs/open/overload-of-long-requests-finishes-few.md) |
 

@@ -134,7 +134,7 @@ They are worst first. "Impossible" is each entry's own argument. "No time" means
 | broken promise | [many-tenants-together](../bugs/open/many-tenants-together.md) | no time |
 | broken promise | [redirect-hides-the-path](../bugs/open/redirect-hides-the-path.md) | tried and failed |
 | broken promise | [full-store-cannot-be-freed](../bugs/open/full-store-cannot-be-freed.md) | no time |
-| broken promise | [full-store-queues-forks](../bugs/open/full-store-queues-forks.md) | no time |
+| broken promise | [full-store-queues-forks](../bugs/fixed/full-store-queues-forks.md) | no time |
 | broken promise | [forbidden-lfs-upload-stops-a-mirror](../bugs/fixed/forbidden-lfs-upload-stops-a-mirror.md) | no time |
 | broken promise | [cache-lacks-a-packs-tail](../bugs/open/cache-lacks-a-packs-tail.md) | no time |
 | broken promise | [costs-that-stay](../bugs/open/costs-that-stay.md) | no time |

@@ -144,7 +144,7 @@ func (b *Bucket) swapInTime(ctx context.Context, key string, old bucket.Version,
 		}
 		return version, err
 	}
-	waiting, cancel := context.WithTimeout(ctx, bucket.GiveUpAfter+time.Duration(len(body))*time.Second/slowSwapBytesPerSecond)
+	waiting, cancel := context.WithTimeout(ctx, bucket.SwapTimeout(len(body)))
 	defer cancel()
 	version, err := b.driver.Swap(waiting, key, old, body)
 	if !bucket.IsAnswer(err) && waiting.Err() != nil && ctx.Err() == nil {

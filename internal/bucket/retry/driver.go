@@ -57,14 +57,11 @@ type Driver interface {
 // Final marks an answer that asking again would not change.
 func Final(err error) error { return finalError{err} }
 
-// ErrTransient matches the failure of a Swap that may pass, and that was not repeated since it may have landed. Whoever tries again should pause first.
-var ErrTransient = errors.New("the failure may pass")
-
 type transientError struct{ error }
 
 func (t transientError) Unwrap() error { return t.error }
 
-func (transientError) Is(target error) bool { return target == ErrTransient }
+func (transientError) Is(target error) bool { return target == bucket.ErrTransient }
 
 type finalError struct{ error }
 

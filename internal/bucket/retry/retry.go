@@ -22,9 +22,6 @@ const (
 	briefStallTimeout = time.Second
 	bulkStallTimeout  = 6 * time.Second
 
-	// A swap cannot be repeated, so its body has the time that it would take on a very slow link.
-	slowSwapBytesPerSecond = 16 << 10
-
 	// Each answer earns quickPerAnswer quick retries, and about maxQuick can be saved up.
 	quickPerAnswer = 8
 	maxQuick       = 256

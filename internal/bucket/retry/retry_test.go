@@ -117,7 +117,7 @@ func TestUnansweredSwapEnds(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*bucket.GiveUpAfter)
 		defer cancel()
 		_, err := Wrap(silentDriver{}).Swap(ctx, "key", bucket.Absent, []byte("body"))
-		if !errors.Is(err, bucket.ErrUnavailable) || !errors.Is(err, bucket.ErrUnanswered) || !errors.Is(err, ErrTransient) || ctx.Err() != nil {
+		if !errors.Is(err, bucket.ErrUnavailable) || !errors.Is(err, bucket.ErrUnanswered) || !errors.Is(err, bucket.ErrTransient) || ctx.Err() != nil {
 			t.Errorf("it ended with %v; want it given up before its caller's deadline", err)
 		}
 	})

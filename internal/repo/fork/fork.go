@@ -117,7 +117,7 @@ func (s *Service) fork(ctx context.Context, parent wal.Repo, take replica.Source
 				return err
 			}
 		}
-		if err := s.Replicas.CheckWritable(ctx); err != nil { // Or each fork of a parent would find out in its turn.
+		if err := s.Replicas.CheckWritable(ctx, child.Repo()); err != nil { // Or its pins would be written for nothing.
 			return err
 		}
 		result, err = f.attempt(ctx, snap.State)

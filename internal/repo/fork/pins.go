@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
@@ -53,9 +54,10 @@ func isDamage(err error) bool {
 // swap stores p in place of the version that it was made from. If that has been replaced, it returns errOvertaken.
 func (s *Service) swap(ctx context.Context, p *pin, state wal.PinState) (err error) {
 	p.State, p.Files = state, p.Files.In(s.Replicas.Format())
-	p.info.Version, err = s.Bucket.Swap(ctx, p.name.Key(), p.info.Version, p.Encode())
-	if errors.Is(err, bucket.ErrUnanswered) {
-		s.Replicas.DoubtWritable()
+	sent := time.Now()
+	p.info.Version, err = bucket.SwapSurely(ctx, s.Bucket, p.name.Key(), p.info.Version, p.Encode())
+	if errors.Is(err, bucket.ErrUnavailable) {
+		s.Replicas.DoubtWritable(p.name.Owner, sent)
 	}
 	switch {
 	case err == nil:

@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -50,7 +49,7 @@ type lastPin struct {
 	// loosePacks counts those that the lineup's forks have begun with.
 	loosePacks atomic.Int64
 	// turn guards the rest. It is held while a pin is found or made, so that those who come meanwhile share it.
-	turn   chan struct{}
+	turn   *bucket.Line
 	pin    pin
 	joined time.Time
 	// durable is the last carried record that a fork has found in the bucket.
@@ -59,7 +58,7 @@ type lastPin struct {
 
 func (s *Service) lastPinOf(parent *jobs.Job, fork wal.Repo) *lastPin {
 	l := lineupOf(parent.Repo, fork)
-	stored, known := s.lastPins.LoadOrStore(l, &lastPin{turn: make(chan struct{}, 1)})
+	stored, known := s.lastPins.LoadOrStore(l, &lastPin{turn: bucket.NewLine()})
 	if !known {
 		context.AfterFunc(parent.Replica.Context(), func() { s.lastPins.Delete(l) })
 	}
@@ -68,15 +67,8 @@ func (s *Service) lastPinOf(parent *jobs.Job, fork wal.Repo) *lastPin {
 
 // withLastPin lends fn the lineup's last pin.
 func (s *Service) withLastPin(ctx context.Context, parent *jobs.Job, fork wal.Repo, fn func(*lastPin) error) error {
-	cost.Of(ctx).Pause()
 	last := s.lastPinOf(parent, fork)
-	select {
-	case last.turn <- struct{}{}:
-		defer func() { <-last.turn }()
-		return fn(last)
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return last.turn.Do(ctx, func() error { return fn(last) })
 }
 
 // A pinner gives one attempt at a fork a membership in a pin on files of one owner.

@@ -245,6 +245,11 @@ func (j *Job) Propose(ctx context.Context, base *wal.State, e wal.Entry) error {
 // Submit logs an entry that was prepared from base, and returns its verdict.
 func (j *Job) Submit(ctx context.Context, base *wal.State, e wal.Entry) (wal.Code, error) {
 	e.Actor = Actor
+	if !j.Unasked { // Or whoever has asked would wait for the verdict, and then for the trial before the next attempt.
+		var done func()
+		ctx, done = j.Replicas.WhileWritable(ctx, j.Repo)
+		defer done()
+	}
 	verdict, err := j.Replica.Propose(ctx, base, e)
 	return verdict.Code, err
 }

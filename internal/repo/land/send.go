@@ -105,7 +105,7 @@ func (l *Lander) uploadAndSend(ctx context.Context, t Target, o *order, offer *p
 
 // untilTried sends a landing, and sends it again under a new id if the log says that it was withdrawn.
 func (l *Lander) untilTried(ctx context.Context, t Target, o *order) (*wal.Receipt, error) {
-	if err := l.Replicas.CheckWritable(ctx); err != nil {
+	if err := l.Replicas.CheckWritable(ctx, o.Repo); err != nil {
 		return nil, err
 	}
 	for begun := time.Now(); ; {
@@ -174,7 +174,7 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 	}
 	// A log that still moves shows that the store takes writes, and a doubt would slow every repository.
 	if time.Since(o.sent) >= answerTimeout && time.Since(r.LastMoved()) > answerTimeout/2 {
-		l.Replicas.DoubtWritable()
+		l.Replicas.DoubtWritable(o.Repo, o.sent)
 	}
 	return nil, replica.Unknown(fmt.Errorf("no answer to a landing: %w", cmp.Or(err, hangup.Check(ctx))))
 }

@@ -35,7 +35,7 @@ func TestLandingIsUnknownAfter12SecondsThoughTheLogMoves(t *testing.T) {
 		if took := time.Since(begun); !errors.Is(err, replica.ErrUnknown) || took.Truncate(time.Second) != 12*time.Second {
 			t.Errorf("got %v after %v, want an unknown outcome after 12 s", err, took)
 		}
-		err = l.Replicas.CheckWritable(t.Context())
+		err = l.Replicas.CheckWritable(t.Context(), r.Repo())
 		if trials := must(bucket.ListAll(t.Context(), l.Replicas.Config().Bucket, "cluster/probe/")); err != nil || len(trials) > 0 {
 			t.Errorf("the next change got %v after the trial writes %v, want no doubt of a store whose log moves", err, trials)
 		}

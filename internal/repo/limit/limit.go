@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"kedge.dev/kedge/internal/auth"
@@ -90,7 +89,7 @@ type Keeper struct {
 	work   sync.WaitGroup
 
 	// storing lets one sync run at a time, and guards version and stamp, which are the table's.
-	storing *semaphore.Weighted
+	storing *bucket.Line
 	version bucket.Version
 	stamp   stamp.Stamp
 

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kedge.dev/kedge/internal/base/clock"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/random"
@@ -42,7 +40,7 @@ type Peers interface {
 
 // New returns a Keeper, and begins to read the table.
 func New(config Config) *Keeper {
-	k := &Keeper{Now: time.Now, config: config, table: Table{}, tallies: map[Account]*tally{}, storing: semaphore.NewWeighted(1)}
+	k := &Keeper{Now: time.Now, config: config, table: Table{}, tallies: map[Account]*tally{}, storing: bucket.NewLine()}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	if config.Peers != nil {
 		config.Peers.Handle(changedCall, func(ctx context.Context, _ cluster.Member, _ []byte) ([]byte, error) {
@@ -65,21 +63,26 @@ func (k *Keeper) Close() {
 
 // Table returns the present table, with the defaults filled in, and its position.
 func (k *Keeper) Table(ctx context.Context) (_ Table, position uint64, _ error) {
-	if err := k.sync(ctx, nil); err != nil {
+	err := k.sync(ctx, nil)
+	k.mu.Lock()
+	stored := k.table
+	k.mu.Unlock()
+	if errors.Is(err, bucket.ErrUnavailable) { // Perhaps only writes fail.
+		stored, _, _, err = k.fetch(ctx, bucket.Absent)
+	}
+	if err != nil {
 		return nil, 0, err
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
 	table := Table{}
-	for a := range k.table {
-		table[a] = k.table.row(a, time.Now())
+	for a := range stored {
+		table[a] = stored.row(a, time.Now())
 	}
 	for a, limits := range defaults {
 		limits = maps.Clone(limits)
 		maps.Copy(limits, table[a].Limits)
 		table[a] = Row{Limits: limits}
 	}
-	return table, k.table.position(), nil
+	return table, stored.position(), nil
 }
 
 // Set changes some of an account's limits, and tells the other servers. Nil takes a limit
@@ -180,13 +183,10 @@ func (k *Keeper) dueLocked(now time.Time) map[Account]Amounts {
 
 // sync reads the table. If tallies are due, or edit is not nil, it then swaps in a new one.
 func (k *Keeper) sync(ctx context.Context, edit func(Table)) error {
-	cost.Of(ctx).Pause()
-	waiting, stop := bucket.Wait(ctx, k.config.Bucket) // Or each in the line would find out in its turn that storage is down.
-	defer stop()
-	if k.storing.Acquire(waiting, 1) != nil {
-		return context.Cause(waiting)
-	}
-	defer k.storing.Release(1)
+	return k.storing.Do(ctx, func() error { return k.syncInTurn(ctx, edit) })
+}
+
+func (k *Keeper) syncInTurn(ctx context.Context, edit func(Table)) error {
 	for {
 		if err := k.read(ctx); err != nil {
 			return fmt.Errorf("read %s: %w", tableKey, err)
@@ -198,18 +198,26 @@ func (k *Keeper) sync(ctx context.Context, edit func(Table)) error {
 	}
 }
 
-func (k *Keeper) read(ctx context.Context) error {
+// fetch returns an empty table if the bucket has none.
+func (k *Keeper) fetch(ctx context.Context, known bucket.Version) (Table, stamp.Stamp, bucket.Version, error) {
 	table, stamped := Table{}, stamp.Stamp{}
-	data, info, err := k.config.Bucket.Get(ctx, tableKey, k.version)
+	data, info, err := k.config.Bucket.Get(ctx, tableKey, known)
+	if err == nil {
+		table, stamped, err = decodeTable(data)
+	} else if errors.Is(err, bucket.ErrNotFound) {
+		err = nil
+	}
+	return table, stamped, info.Version, err
+}
+
+func (k *Keeper) read(ctx context.Context) error {
+	table, stamped, version, err := k.fetch(ctx, k.version)
 	if errors.Is(err, bucket.ErrUnchanged) {
 		return nil
-	} else if err == nil {
-		table, stamped, err = decodeTable(data)
-	}
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+	} else if err != nil {
 		return err
 	}
-	k.version = info.Version
+	k.version = version
 	k.stamp = stamped
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -238,7 +246,7 @@ func (k *Keeper) write(ctx context.Context, edit func(Table)) error {
 	if err != nil {
 		return err
 	}
-	version, err := k.config.Bucket.Swap(ctx, tableKey, k.version, data)
+	version, err := bucket.SwapSurely(ctx, k.config.Bucket, tableKey, k.version, data)
 	if errors.Is(err, bucket.ErrConflict) {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -35,7 +34,7 @@ func (w *world) timeToRefuseForks(doubted bool) time.Duration {
 		return bucket.ErrUnavailable
 	})
 	if doubted {
-		s.replicas.DoubtWritable()
+		s.replicas.DoubtWritable(child, time.Now())
 	}
 	var forks sync.WaitGroup
 	begun := time.Now()
@@ -65,7 +64,9 @@ func TestForksAreRefusedTogetherOnAStoreThatIsKnownToBeFull(t *testing.T) {
 
 func TestForksAreRefusedTogetherOnAStoreThatHasJustFilled(t *testing.T) {
 	t.Parallel()
-	var took time.Duration
-	inWorld(t, func(w *world) { took = w.timeToRefuseForks(false) })
-	knownbug.ShowsIf(t, "full-store-queues-forks", took > promptRefusal, fmt.Sprint("the last was refused after ", took))
+	inWorld(t, func(w *world) {
+		if took := w.timeToRefuseForks(false); took > promptRefusal {
+			w.Errorf("the last was refused after %v", took)
+		}
+	})
 }

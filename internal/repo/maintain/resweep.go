@@ -143,6 +143,7 @@ func (j *job) sweepPurged(ctx context.Context, eraseBefore wal.Generation) (wal.
 	}
 	plan.eraseBefore = max(plan.eraseBefore, eraseBefore)
 	isMarker := func(o bucket.Info) bool { return wal.IsMarkerKey(o.Key) }
+	plan.skipsMarkers = true
 	errMarkers := deleteWhere(ctx, j.env, bucket.Pages(ctx, j.Bucket, j.Repo.MarkerPrefix(), ""), isMarker, &j.report)
 	return plan.open, cmp.Or(errMarkers, plan.sweep(ctx))
 }

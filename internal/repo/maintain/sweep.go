@@ -37,6 +37,8 @@ type sweepPlan struct {
 	named map[string]bool
 	// eraseBefore is the first generation whose files cannot have a purged object. Earlier ones are erased, so that no late write brings them back.
 	eraseBefore wal.Generation
+	// skipsMarkers says that the announcements have been dealt with.
+	skipsMarkers bool
 	// born is the first LFS folder of the name's latest repository. LFS objects of an
 	// earlier one are looked for only by forks, which see no stamp beyond their pin.
 	born wal.Position
@@ -204,7 +206,10 @@ func (p *sweepPlan) sweep(ctx context.Context) error {
 		check()
 		return invalid == nil && p.mayDelete(u.Key)
 	}
-	errMarkers := sweepMarkers(ctx, p.env, p.Repo.MarkerPrefix(), p.now, &p.report)
+	var errMarkers error
+	if !p.skipsMarkers {
+		errMarkers = sweepMarkers(ctx, p.env, p.Repo.MarkerPrefix(), p.now, &p.report)
+	}
 	err := abortUploads(ctx, p.env, p.Repo.DataPrefix(), isDead, &p.report)
 	return cmp.Or(errMarkers, err, invalid, p.abortIndexWrites(ctx), p.deleteHookMarkers(ctx))
 }

@@ -128,6 +128,9 @@ func (s *Service) awaitCheckpoint(ctx context.Context, repo wal.Repo, after wal.
 	cost.Of(ctx).Pause()
 	ctx, stop := bucket.Wait(ctx, s.config.Bucket) // In an outage, each round that is ahead takes seconds to fail.
 	defer stop()
+	ctx, stopTrials := s.config.Replicas.WhileWritable(ctx, repo)
+	defer stopTrials()
+	defer bucket.SpendIfFailed(ctx, s.config.Bucket, time.Now())
 	for isQueued := false; err == nil; {
 		if isQueued {
 			return fmt.Errorf("other folds and sweeps are ahead of its checkpoint: %w", cost.ErrBusy)

@@ -197,6 +197,9 @@ func (x *exchange) fail(err error) {
 	// A request that is cut off may only have seen its context end.
 	busy := errors.Is(err, cost.ErrBusy) || errors.Is(context.Cause(x.r.Context()), cost.ErrBusy)
 	switch {
+	case errors.Is(err, replica.ErrUnknown):
+		x.warn(err)
+		denial = &reply.Refusal{Status: http.StatusServiceUnavailable, Reason: "storage did not confirm the upload, so the object may or may not have been added; try again"}
 	case byClient:
 	case errors.Is(err, errDamaged):
 		x.warn(err)
@@ -217,7 +220,9 @@ func (x *exchange) fail(err error) {
 	}
 	reply.SetRetryAfter(x.w.Header(), err)
 	body := map[string]string{"message": denial.Reason}
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, replica.ErrUnknown) {
+		body["code"] = "unknown_outcome"
+	} else if errors.Is(err, errDamaged) {
 		body["code"] = "damaged" // As in the API, so that an export can carry on without the object.
 	} else if errors.As(err, new(*catalog.Unreadable)) {
 		body["code"] = CodeLostTable

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,12 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
-
-// The tests of this file show open bugs that need a fault of the store. Each moves to its subject's file once its bug is fixed.
 
 // outlasts reports whether a call that must be refused has no answer after the 15 s that are promised, and two more.
 func outlasts(t *testing.T, c *cluster, route, body string) bool {
@@ -47,7 +43,9 @@ func TestForkIsRefusedInTimeWhileWritesFail(t *testing.T) {
 	c := start(t, config{})
 	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
 	defer c.Fault("error,ops=put+swap+delete").End()
-	knownbug.ShowsIf(t, "fork-outlasts-an-outage", outlasts(t, c, "forks", `{"name": "ann/web"}`), "it has no answer after 17 s")
+	if outlasts(t, c, "forks", `{"name": "ann/web"}`) {
+		t.Error("it has no answer after 17 s")
+	}
 }
 
 func TestUndeleteIsRefusedInTimeWhileSwapsAreHeld(t *testing.T) {
@@ -56,7 +54,9 @@ func TestUndeleteIsRefusedInTimeWhileSwapsAreHeld(t *testing.T) {
 	seed(t, c, c.Servers[0].Remote("acme/web"), files{"f": "1"})
 	administer(t, c, "repo", "delete", "acme/web")
 	defer c.Fault("hold,ops=swap").End()
-	knownbug.ShowsIf(t, "undelete-outlasts-an-outage", outlasts(t, c, "undelete", `{}`), "it has no answer after 17 s")
+	if outlasts(t, c, "undelete", `{}`) {
+		t.Error("it has no answer after 17 s")
+	}
 }
 
 func TestForkOutlastsOneHungConnection(t *testing.T) {
@@ -67,11 +67,10 @@ func TestForkOutlastsOneHungConnection(t *testing.T) {
 	hung := c.Fault("hang,ops=swap,key=pins/,count=1")
 	defer hung.End()
 	status, answer := s.Do(http.MethodPost, "/api/v1/repos/acme/web/forks", c.Token, strings.NewReader(`{"name": "ann/web"}`))
-	if status != http.StatusCreated && status != http.StatusServiceUnavailable {
+	if status != http.StatusCreated {
 		t.Fatal(status, answer)
 	}
 	hung.Await(1)
-	knownbug.ShowsIf(t, "hung-connection-fails-a-fork", status == http.StatusServiceUnavailable, answer)
 }
 
 // The swap applies at once, and its reply never comes.
@@ -101,5 +100,7 @@ func TestSwapThatIsGivenUpIsLoggedAsSwapping(t *testing.T) {
 	if line.Phases["committing"] == 0 {
 		t.Fatalf("the line has no time for the commit: %+v", line)
 	}
-	knownbug.ShowsIf(t, "slow-swap-is-logged-as-queued", line.Commit["swapping"] == 0, fmt.Sprintf("%+v", line))
+	if line.Commit["swapping"] == 0 {
+		t.Errorf("the line has no time for the swap: %+v", line)
+	}
 }
