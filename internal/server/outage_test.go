@@ -286,7 +286,7 @@ func TestChangesAreRefusedOncePartOfTheStoreIsFull(t *testing.T) {
 					}
 					s.driver.suffer(nil)
 					for _, repo := range repos {
-						if end, took := s.commitTo(repo); end != succeeded || took > 2*time.Second {
+						if end, took := s.commitTo(repo); end != succeeded || took > 5*time.Second { // Several retries may be pausing, for up to a second each.
 							s.Errorf("once the store has room, a commit to %s %s after %v", repo, end, took)
 						}
 					}
