@@ -590,6 +590,7 @@
 1. [A read that began after a restore was served from the abandoned log](bugs/fixed/restore-missed.md)
 1. [An LFS upload to a living repository stayed hidden](bugs/fixed/reupload-stays-hidden.md)
 1. [Under a reused name, readers lost LFS objects to which a change had pointed](bugs/fixed/reused-name-hides-pointed-objects.md)
+1. [After a restore, the revert of a merge removed other people's work](bugs/fixed/revert-after-a-restore-undoes-others-work.md)
 1. [A reverted landing conflicted in an ordinary file](bugs/fixed/reverted-plain-file-conflicts.md)
 1. [A revocation counted as confirmed by a server that had not been told](bugs/fixed/revocation-omits-absent-servers.md)
 1. [A second `kedge repo restore` puts the bad commit back](bugs/fixed/second-restore-undoes-the-first.md)
@@ -971,6 +972,7 @@
 1. [An overload of many repositories is not refused](bugs/fixed/many-repositories-get-no-refusal.md)
 1. [Pushes timed out if only some reads of the store had an object's metadata](bugs/fixed/metadata-on-some-reads.md)
 1. [A mirror could not follow a change of hash, and forgot an empty repository's](bugs/fixed/mirror-and-the-other-hash.md)
+1. [The changelog did not say that a mirror needs this release at its target](bugs/fixed/mirror-cannot-move-to-an-earlier-release.md)
 1. [A mirror's pass dropped the landings that waited for a branch that it did not have](bugs/fixed/mirror-drops-waiting-landings.md)
 1. [A mirror copied nothing to or from many hosts that have no LFS server](bugs/fixed/mirror-fails-on-a-host-without-lfs.md)
 1. [A mirror printed a lag of 1 s for a change that had waited 23 s](bugs/fixed/mirror-lag-forgets-a-refused-ref.md)

@@ -122,24 +122,25 @@ func (k *stack) requireAncestor(base, commit git.ID) error {
 
 // A move is one change of the branch's value. Source is zero unless a landing of one made it.
 type move struct {
-	from, to, source git.ID
-	isLanding        bool
+	from, to, source    git.ID
+	isLanding, isForced bool
 }
 
-// lastMove returns the branch's latest move that is wanted, within the retention window, or zero.
-func (k *stack) lastMove(wanted func(move) bool) (move, error) {
+// moves yields the branch's within the retention window, the latest first. It stops after an error.
+func (k *stack) moves(yield func(move, error) bool) {
 	s := k.snapshot
 	q := history.Query{After: history.Oldest(s.State), Through: s.Position, Refs: history.NamesIn(history.Exactly(k.branch)), Backward: true}
 	for e, err := range history.Select(k.ctx, s.State, s.ReadFile, q) {
 		if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
-			return move{}, err
+			yield(move{}, err)
+			return
 		}
-		moves := movesOf(e, k.branch)
-		if i := slices.IndexFunc(moves, wanted); i >= 0 {
-			return moves[i], nil
+		for _, m := range slices.Backward(movesOf(e, k.branch)) {
+			if !yield(m, nil) {
+				return
+			}
 		}
 	}
-	return move{}, nil
 }
 
 // movesOf returns those that an event has made of a branch, in order.
@@ -150,7 +151,7 @@ func movesOf(e wal.Event, branch string) (moves []move) {
 	}
 	from := e.Updates[i].Old
 	if i > 0 || len(e.Landed) == 0 { // Landings are on the first ref.
-		return []move{{from: from, to: e.Updates[i].New}}
+		return []move{{from: from, to: e.Updates[i].New, isForced: e.Updates[i].Forced}}
 	}
 	for _, l := range e.Landed {
 		moves = append(moves, move{from: from, to: l.New, source: l.Source, isLanding: true})
@@ -159,12 +160,34 @@ func movesOf(e wal.Event, branch string) (moves []move) {
 	return moves
 }
 
-// mainline returns the parent from which the branch moved to a merge. The order of the parents does not say:
+// maxEarlierMoves bounds the search for an earlier arrival at a merge.
+const maxEarlierMoves = 10_000
+
+// mainline returns the parent from which the branch first moved to a merge. The order of the parents does not say:
 // after git pull and a fast-forward, the first is the change, and the second is the branch.
+// Nor does a move from a value to which it was forced, since it may have had the merge before that.
 func (k *stack) mainline(c commitAt) (git.ID, error) {
-	m, err := k.lastMove(func(m move) bool { return m.to == c.id && m.from != m.to })
-	if err != nil || slices.Contains(c.Parents, m.from) {
-		return m.from, err
+	var from git.ID
+	searched := -1 // It counts from the earliest move so far that came to the merge, or left it.
+	for m, err := range k.moves {
+		switch {
+		case err != nil:
+			return git.ID{}, err
+		case m.from == m.to:
+		case m.to == c.id:
+			from, searched = m.from, 0
+		case searched < 0:
+		case m.from == c.id || (searched == 0 && m.isForced):
+			from, searched = git.ID{}, 1
+		default:
+			searched++
+		}
+		if searched > maxEarlierMoves {
+			break
+		}
+	}
+	if slices.Contains(c.Parents, from) {
+		return from, nil
 	}
 	return git.ID{}, unlandable("%s is a merge, and the log does not show that %s moved to it from one of its parents, such as %s or %s; "+
 		"name the parent to keep as the base, or revert the whole landing", c.id, shortName(k.branch), c.Parents[0], c.Parents[1])
@@ -172,9 +195,10 @@ func (k *stack) mainline(c commitAt) (git.ID, error) {
 
 // findLanding returns the branch's values after and before the latest landing that has a commit as its result or its source.
 func (k *stack) findLanding(commit git.ID) (Undo, error) {
-	m, err := k.lastMove(func(m move) bool { return m.isLanding && (m.to == commit || m.source == commit) })
-	if err != nil || m.isLanding {
-		return Undo{Commit: m.to, Base: m.from}, err
+	for m, err := range k.moves {
+		if err != nil || (m.isLanding && (m.to == commit || m.source == commit)) {
+			return Undo{Commit: m.to, Base: m.from}, err
+		}
 	}
 	return Undo{}, unlandable("no landing on %s within the retention window has %s as its result or its source; name the commits before and after it",
 		shortName(k.branch), commit)

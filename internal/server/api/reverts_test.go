@@ -137,6 +137,22 @@ func TestRevertOfAMergeKeepsWhatTheBranchHad(t *testing.T) {
 	equal(t, "the second parent", work.ID("HEAD^2"), side.ID)
 	a.fails("refused", reverts, revertOf(work.ID("HEAD"), ""))
 
+	// The branch is forced to the change, and then comes back to the merge from there.
+	goAndReturn := func(merge git.ID) {
+		work.Git("push", "-q", "--force", remote, merge.String()+"^:refs/heads/main")
+		work.Git("push", "-q", remote, merge.String()+":refs/heads/main")
+	}
+	merge, before = pulled("restored")
+	work.Git("push", "-q", remote, "HEAD:refs/for/main")
+	goAndReturn(merge)
+	a.ok(reverts, revertOf(merge, ""))
+	equal(t, "main after the revert of what was restored", tree("main"), tree(before))
+	merge, _ = pulled("buried and restored")
+	work.Commit(map[string]string{"on top": "x"})
+	work.Git("push", "-q", remote, "HEAD:refs/for/main")
+	goAndReturn(merge)
+	a.fails("refused", reverts, revertOf(merge, ""))
+
 	merge, before = pulled("queued")
 	a.ok("PATCH "+web+"/settings", withQueue)
 	work.Git("push", "-q", "-o", "wait", remote, "HEAD:refs/for/main")
