@@ -203,7 +203,6 @@
 #### Crash or hang
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
-1. [A large push waits for a disk that has just stalled](bugs/open/push-hangs-on-a-stalled-disk.md) (partly fixed)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise
@@ -802,6 +801,7 @@
 1. [A large landing panicked if nothing was left to upload when it was checked again](bugs/fixed/landing-with-nothing-to-upload.md)
 1. [One large folder was read again for each of thousands of small ones](bugs/fixed/large-folder-reread.md)
 1. [One late look stopped a repository's swaps, and a fleet without peers fell apart](bugs/fixed/late-look-stops-swaps.md)
+1. [A panic in a listing would have ended the server, and a peer's frame could take any memory](bugs/fixed/listing-and-peer-had-no-guard.md)
 1. [A request that hung left nothing by which to find the cause](bugs/fixed/long-request-says-nothing.md)
 1. [One client's large deletions starved another's new branches](bugs/fixed/mass-deletions.md)
 1. [One push could hold every replica of its repository for 19 s, in the rule on namesakes](bugs/fixed/namesakes-costly-to-judge.md)
@@ -809,6 +809,7 @@
 1. [A padded object cost every later reader memory that nobody counted](bugs/fixed/padded-stream.md)
 1. [A panic in one repository's log would have ended every server](bugs/fixed/panic-ends-every-server.md)
 1. [A commit of purged content held up its branch](bugs/fixed/purged-content-stalls-landings.md)
+1. [A large push waits for a disk that has just stalled](bugs/fixed/push-hangs-on-a-stalled-disk.md)
 1. [A writer's own push id made a server spin for ever, and a shared refusal was written to](bugs/fixed/push-id-spins.md)
 1. [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bugs/fixed/readers-take-others-places.md)
 1. [A ref with a candidate's name and another value filled the log with refused steps](bugs/fixed/ref-with-a-candidates-name.md)

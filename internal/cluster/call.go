@@ -52,6 +52,8 @@ func (c *Cluster) Call(ctx context.Context, member Member, name string, body []b
 	return c.call(ctx, request{to: member, kind: frameCall, name: name, body: body})
 }
 
+var errLongAnswer = fmt.Errorf("answer exceeds %d bytes", maxBodyBytes)
+
 type aloneKey struct{}
 
 // Alone returns a context whose Calls each have a connection to themselves. The handler can then see
@@ -67,7 +69,11 @@ func (c *Cluster) call(ctx context.Context, r request) ([]byte, error) {
 		return nil, err
 	}
 	defer s.Close()
-	return io.ReadAll(s)
+	answer, err := io.ReadAll(io.LimitReader(s, maxBodyBytes+1))
+	if len(answer) > maxBodyBytes {
+		return nil, errLongAnswer
+	}
+	return answer, err
 }
 
 // Stream starts the handler that a peer registered with HandleStream, and

@@ -116,7 +116,7 @@ func (c *Cluster) dispatch(ctx context.Context, from Member, r request, w answer
 	}
 	payload, err := route.handle(ctx, from, r.body, w)
 	if len(payload) > maxBodyBytes {
-		return nil, fmt.Errorf("answer exceeds %d bytes", maxBodyBytes)
+		return nil, errLongAnswer
 	}
 	return payload, err
 }

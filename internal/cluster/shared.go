@@ -223,12 +223,14 @@ func (p *pendingCall) take(from Member, f frame, payload []byte) {
 	switch p.err = f.ending(from, payload); {
 	case p.err != nil:
 		p.answer = nil
+	case len(p.answer)+len(payload) > maxBodyBytes:
+		p.answer, p.err = nil, errLongAnswer
 	case p.answer == nil:
 		p.answer = payload
 	default:
 		p.answer = append(p.answer, payload...)
 	}
-	if f.kind != frameMore {
+	if f.kind != frameMore || p.err != nil {
 		close(p.done)
 	}
 }

@@ -122,9 +122,17 @@ func (w *wire) name() (string, error) {
 	return string(name), err
 }
 
+// take trusts a large size only as far as bytes have arrived.
 func (w *wire) take(size int) ([]byte, error) {
-	data := make([]byte, size)
-	return data, w.fill(data)
+	const trustedBytes, growth = 4 << 20, 8
+	data := make([]byte, min(size, trustedBytes))
+	err := w.fill(data)
+	for err == nil && len(data) < size {
+		longer := make([]byte, min(size, growth*len(data)))
+		err = w.fill(longer[copy(longer, data):])
+		data = longer
+	}
+	return data, err
 }
 
 func (w *wire) fill(dst []byte) error {

@@ -1,9 +1,13 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,4 +89,28 @@ func TestMalformedAnswerIsAnError(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPeersWordAloneTakesLittleMemory(t *testing.T) {
+	ours, theirs := net.Pipe()
+	theirs.Close()
+	w := &wire{secure: tls.Client(ours, &tls.Config{ServerName: "peer"})}
+	if data, err := w.take(maxBodyBytes); err == nil || cap(data) > 4<<20 {
+		t.Errorf("a frame of which nothing arrives takes %d bytes, and gives %v", cap(data), err)
+	}
+	call := &pendingCall{answer: make([]byte, maxBodyBytes), done: make(chan struct{})}
+	call.take(Member{}, frame{kind: frameMore}, []byte("x"))
+	if !errors.Is(call.err, errLongAnswer) || !isClosed(call.done) {
+		t.Errorf("an answer that goes on and on gives %v", call.err)
+	}
+}
+
+func TestLargeCallArrivesWhole(t *testing.T) {
+	withPipedLoner(t, func(t *testing.T, a *node, _, _ *atomic.Int32) {
+		a.Handle("echo", func(_ context.Context, _ Member, body []byte) ([]byte, error) { return body, nil })
+		body := bytes.Repeat([]byte("0123456"), 5<<20)
+		if got, err := a.Call(t.Context(), a.Self(), "echo", body); err != nil || !bytes.Equal(got, body) {
+			t.Errorf("got %d other bytes, %v", len(got), err)
+		}
+	})
 }

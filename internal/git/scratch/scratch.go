@@ -46,7 +46,7 @@ var (
 	ErrLimit = errors.New("scratch space limit reached")
 	// ErrDamaged means that the disk did not give back what it was given.
 	ErrDamaged = errors.New("this server's disk damaged a temporary file")
-	// ErrStalled means that no file was made, since the disk would not have answered.
+	// ErrStalled means that the disk has long left a call unanswered.
 	ErrStalled = errors.New("this server's disk has stalled")
 )
 
@@ -217,7 +217,7 @@ func (r *region) mapZeros(size int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close() // The mapping alone keeps it.
+	defer r.space.release(file) // The mapping alone keeps it.
 	// Writing the zeros makes a full disk an error here. In a sparse file it
 	// would be a fatal signal at some later store.
 	for left := size; left > 0; left -= len(zeros) {
@@ -267,16 +267,22 @@ func (s *Space) write(file *os.File, data []byte, takenBytes *int64) error {
 		return err
 	}
 	*takenBytes += int64(len(data))
-	s.folder.add(int64(len(data)))
-	_, err := file.Write(data)
-	return err
+	// Neither a Spool nor a region touches its data again after a failure.
+	s.folder.count(int64(len(data)))
+	return s.folder.await(func() error {
+		if s.folder != nil {
+			s.folder.makeRoom()
+		}
+		_, err := file.Write(data)
+		return err
+	}, func() {})
 }
 
 func (s *Space) giveBack(takenBytes int64) {
 	if takenBytes == 0 {
 		return
 	}
-	s.folder.add(-takenBytes)
+	s.folder.count(-takenBytes)
 	_ = s.meter.AddDisk(-takenBytes) // Giving back cannot fail.
 }
 
@@ -293,6 +299,21 @@ func (s *Space) create() (*os.File, error) {
 	if s.folder != nil && s.folder.isStalled() {
 		return nil, ErrStalled
 	}
+	var file *os.File
+	err := s.folder.await(func() (err error) {
+		file, err = createNameless(dir)
+		return err
+	}, func() { _ = file.Close() }) // A nil file only gives an error.
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// release closes a file, which waits for the disk to free its blocks.
+func (s *Space) release(file *os.File) { _ = s.folder.await(file.Close, func() {}) }
+
+func createNameless(dir string) (*os.File, error) {
 	file, err := os.CreateTemp(dir, "scratch-")
 	if err != nil {
 		return nil, err

@@ -274,6 +274,6 @@ func (s *Spool) close() {
 	if s.mapped != nil {
 		_ = syscall.Munmap(s.mapped)
 	}
-	_ = s.file.Close()
+	s.space.release(s.file)
 	s.space.giveBack(s.takenBytes)
 }

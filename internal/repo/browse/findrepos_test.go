@@ -1,6 +1,7 @@
 package browse_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,5 +77,21 @@ func TestOnlyTheOperatorsPagesAreLong(t *testing.T) {
 		if !slices.Equal(got, names) || !slices.Equal(sizes, c.want) {
 			t.Errorf("%v, limit %d: got pages of %v, want every name once, in pages of %v", c.access, c.limit, sizes, c.want)
 		}
+	}
+}
+
+func TestPanicInTheReadOfAListedRepositoryIsAnError(t *testing.T) {
+	b := buckettest.NewMemory()
+	if _, err := b.Swap(t.Context(), wal.IndexPrefix+"a/x", bucket.Absent, []byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	b.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+		if call.Op == buckettest.Get {
+			panic("planted")
+		}
+		return apply()
+	})
+	if _, _, err := browse.Repos(t.Context(), b, &auth.Grant{Repos: []string{"*"}}, "", "", 10); err == nil {
+		t.Error("the listing succeeds")
 	}
 }

@@ -55,7 +55,7 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 	// The listing runs ahead of the reads, so that those never pause.
 	group, ctx := errgroup.WithContext(withoutTurns(ctx))
 	listed := make(chan listedName, limit)
-	group.Go(func() (err error) {
+	group.Go(guard.Func(func() (err error) {
 		defer close(listed)
 		var names []listedName
 		for next = after; limit > 0; limit -= len(names) {
@@ -68,8 +68,8 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 			}
 		}
 		return err
-	})
-	group.Go(func() (err error) {
+	}))
+	group.Go(guard.Func(func() (err error) {
 		page, err = readAllListed(ctx, b, grant, func(yield func(listedName) bool) {
 			for name := range listed {
 				if !yield(name) {
@@ -78,7 +78,7 @@ func Repos(ctx context.Context, b bucket.Bucket, grant *auth.Grant, prefix, afte
 			}
 		})
 		return err
-	})
+	}))
 	err = group.Wait()
 	return page, next, err
 }
@@ -135,10 +135,10 @@ func readAllListed(ctx context.Context, b bucket.Bucket, grant *auth.Grant, name
 	for name := range names {
 		one := new(Listed)
 		all = append(all, one)
-		group.Go(func() (err error) {
+		group.Go(guard.Func(func() (err error) {
 			*one, err = readNamed(reading, b, name)
 			return err
-		})
+		}))
 	}
 	err := group.Wait()
 	for _, one := range all {
@@ -204,10 +204,10 @@ func listNames(ctx context.Context, b bucket.Bucket, prefix, after string, limit
 		marks []bucket.Info
 		group errgroup.Group
 	)
-	group.Go(func() (err error) {
+	group.Go(guard.Func(func() (err error) {
 		marks, err = b.List(ctx, wal.NamePrefix+prefix, wal.NamePrefix+after, limit)
 		return err
-	})
+	}))
 	indexes, err := b.List(ctx, wal.IndexPrefix+prefix, wal.IndexPrefix+after, limit)
 	err = cmp.Or(err, group.Wait())
 	for _, o := range indexes {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/commit"
 	"kedge.dev/kedge/internal/log/wal"
@@ -131,13 +132,13 @@ func dropUnused(ctx context.Context, b bucket.Bucket, names []stored) ([]stored,
 		if name.hasContent {
 			continue
 		}
-		group.Go(func() error {
+		group.Go(guard.Func(func() error {
 			unused, err := isUnused(ctx, b, name.repo)
 			if unused {
 				names[i].repo = ""
 			}
 			return err
-		})
+		}))
 	}
 	err := group.Wait()
 	return slices.DeleteFunc(names, func(s stored) bool { return s.repo == "" }), err

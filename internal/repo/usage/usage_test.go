@@ -125,3 +125,11 @@ func TestNameThatNeverHadARepositoryIsNotListedWhateverItsLogTakes(t *testing.T)
 		t.Errorf("got %v, %v; want no row", page, err)
 	}
 }
+
+func TestPanicInTheReadOfALogIsAnError(t *testing.T) {
+	b := buckettest.NewMemory()
+	b.Intercept(func(context.Context, buckettest.Call, func() error) error { panic("planted") })
+	if _, err := dropUnused(t.Context(), b, []stored{{repo: "a/x"}}); err == nil {
+		t.Error("the read succeeds")
+	}
+}
