@@ -475,6 +475,7 @@
 1. [A fork's change landed after it was force-pushed away](bugs/fixed/fork-change-lands-after-its-source-moved.md)
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/fixed/fork-of-a-forgotten-name-unlisted.md)
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)
+1. [A stale revert landed after a git pull, or a rename](bugs/fixed/git-pull-hides-a-stale-revert.md)
 1. [Git said "rejected" of a push that a proxy's other copy had made](bugs/fixed/git-push-refused-as-a-copy.md) (the contract)
 1. [The Go client took a gateway's error for a refusal](bugs/fixed/go-client-believes-a-gateway.md)
 1. [The Go client's Revoke succeeded without proof](bugs/fixed/go-revoke-hides-unheard-servers.md)
@@ -1126,6 +1127,7 @@
 1. [A change could wait 45 s for its verdict, where 12 are promised](bugs/fixed/verdict-outlasts-its-promise.md)
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
+1. [An honest revert in a busy lock file stopped a queue](bugs/fixed/waiting-revert-stops-a-queue.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)
 1. [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bugs/fixed/webhook-starvation.md)

@@ -95,6 +95,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Restoring goes forward](decisions/restoring-forward.md)
 1. [A deletion is hard to make by accident, and easy to undo](decisions/safe-deletions.md)
 1. [Beyond its share, a server has a peer read the index](decisions/shared-reads.md)
+1. [A waiting revert looks for traces of its change in every later commit](decisions/stale-reverts.md)
 1. [A full store costs credit, and dials are bounded](decisions/store-credit.md)
 1. [A confirmed write is trusted](decisions/trusted-writes.md)
 1. [A deleted repository is kept in its name's log, and undeleting is a fork](decisions/undelete.md)

@@ -55,8 +55,20 @@ func (c *Conflict) Error() string { return fmt.Sprintf("conflict in %.200q", c.P
 //
 // The result needs the checks of any push: two harmless .gitmodules can merge into a hostile one.
 func Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git.ID, error) {
+	return new(Budget).Trees(ctx, objects, base, ours, theirs)
+}
+
+// A Budget bounds the comparing that several merges do together, such as those of a rebase.
+type Budget struct{ steps int }
+
+// Trees is like [Trees], but fails with [ErrTooLarge] once the earlier merges have used the budget up.
+func (b *Budget) Trees(ctx context.Context, objects Objects, base, ours, theirs git.ID) (git.ID, error) {
+	if b.steps > diff.MaxSteps {
+		return git.ID{}, ErrTooLarge
+	}
 	m := &merger{ctx: ctx, hash: cmp.Or(ours, theirs, base).Hash(), objects: objects, differ: diff.New(ctx), attributes: attributes.New(ctx, objects, ours, "merge")}
 	defer m.differ.Close()
+	defer func() { b.steps += m.earlierSteps + m.differ.Steps }()
 	defer cost.Of(ctx).Release(purpose)
 	defer cost.Of(ctx).Release(renamePurpose)
 	m.root = versions{folder(base), folder(ours), folder(theirs)}
@@ -90,7 +102,7 @@ func (m *merger) again() (version, error) {
 		return version{}, err
 	}
 	m.conflicts, m.losses = nil, nil
-	m.readBytes, m.differ.Steps = 0, 0
+	m.readBytes, m.earlierSteps, m.differ.Steps = 0, m.differ.Steps, 0
 	return m.entry("", m.root)
 }
 
@@ -147,6 +159,8 @@ type merger struct {
 	readBytes  int64
 	differ     *diff.Differ
 	attributes *attributes.Tree
+	// earlierSteps is the differ's before the second pass.
+	earlierSteps int
 
 	root      versions
 	conflicts []string

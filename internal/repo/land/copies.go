@@ -148,7 +148,7 @@ func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, 
 }
 
 func (k *stack) mergesTo(d *draft, want, base, ours, theirs git.ID) (bool, error) {
-	got, err := merge.Trees(k.ctx, d, base, ours, theirs)
+	got, err := d.merge(base, ours, theirs)
 	if _, conflicts := errors.AsType[*merge.Conflict](err); conflicts {
 		return false, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/charset"
 	"kedge.dev/kedge/internal/git/compose"
+	"kedge.dev/kedge/internal/git/merge"
 	"kedge.dev/kedge/internal/git/pack"
 )
 
@@ -62,6 +63,7 @@ type draft struct {
 	// stacked is what earlier landings have added, and made is what this one has.
 	stacked, made map[git.ID]object
 	usedBytes     int64
+	merges        merge.Budget
 
 	// objects is the result of collect.
 	objects   []object
@@ -128,6 +130,10 @@ func (d *draft) Add(kind git.Type, body []byte) (git.ID, error) {
 	id := d.hash.Sum(kind, body)
 	d.made[id] = object{id: id, kind: kind, body: body}
 	return id, d.use(int64(len(body)))
+}
+
+func (d *draft) merge(base, ours, theirs git.ID) (git.ID, error) {
+	return d.merges.Trees(d.ctx, d, base, ours, theirs)
 }
 
 func (d *draft) commit(id git.ID) (commitAt, error) {

@@ -65,6 +65,8 @@ type order struct {
 	Flattened []git.ID `cbor:",omitempty"`
 	// inherited is nil until [stack.inheritedOf] has read it.
 	inherited successors
+	// inspected is for a revert, so that it looks at each commit once.
+	inspected inspection
 	// Overtaken says that an event up to Checked keeps the landing from changing the branch. See late.go.
 	Checked   wal.Position
 	Overtaken bool

@@ -304,7 +304,7 @@ func (k *stack) make(d *draft, o *order) (_ outcome, err error) {
 	case o.Strategy == Rebase:
 		result, err := k.rebase(d, o.Change, p.own)
 		if err == nil && result.noChange == nil && o.isRevert(p) {
-			err = k.checkNotStale(d, p.own[0])
+			err = k.checkNotStale(d, o, p.own[0])
 		}
 		return result, err
 	}
@@ -322,7 +322,7 @@ func (k *stack) mergeOrSquash(d *draft, o *order, p parting) (result outcome, _ 
 	}
 	source := p.own[0]
 	next := commitAt{Commit: git.Commit{Parents: []git.ID{k.tip.id}, Author: o.Author, Committer: o.Committer, Message: []byte(o.Message)}}
-	if next.Tree, err = merge.Trees(k.ctx, d, base.Tree, k.tip.Tree, source.Tree); err != nil {
+	if next.Tree, err = d.merge(base.Tree, k.tip.Tree, source.Tree); err != nil {
 		return result, err
 	}
 	if o.Strategy == Squash {
@@ -406,7 +406,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (outcome, error) {
 		}
 		taken = slices.Insert(taken, 0, next.id)
 		wasEmpty := next.Tree == parent.Tree
-		if next.Tree, err = merge.Trees(k.ctx, d, parent.Tree, result.tip.Tree, next.Tree); err != nil {
+		if next.Tree, err = d.merge(parent.Tree, result.tip.Tree, next.Tree); err != nil {
 			return result, err
 		}
 		if next.Tree == result.tip.Tree && !wasEmpty {

@@ -1,16 +1,25 @@
 package land
 
 import (
-	"bytes"
 	"cmp"
+	"errors"
+	"slices"
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/merge"
 )
 
-// maxInspected bounds the branch's latest commits whose files a revert looks at, whatever their messages say.
-const maxInspected = 1000
+// A revert is stale if its change has been taken out since it was made, and brought back. The log ends a revert only for
+// another of the very same commits, and not for one that Git has made. So a revert lands only if it would have merged
+// cleanly, and changed something, at each commit between its parent and the tip, by whichever parents.
+//
+// A merge at each would cost too much. One merge gives some traces of the change, and the next is needed only for a commit
+// that has none of them. If even that costs too much, the revert is refused: asked for again, it has less to look at.
+
+// maxTraces bounds those that a revert remembers.
+const maxTraces = 32
 
 // isRevert goes by the option, which a revert has at every format level.
 func (o *order) isRevert(p parting) bool {
@@ -18,42 +27,83 @@ func (o *order) isRevert(p parting) bool {
 	return len(p.own) == 1 && len(options) > 0 && strings.HasPrefix(options[len(options)-1], revertOption)
 }
 
-// checkNotStale refuses a revert, which would change the branch, if its change has been taken out since it was made. It has then
-// been brought back. The log ends such a revert only for another of the very same commits, and not for one that Git has made.
-func (k *stack) checkNotStale(d *draft, revert commitAt) error {
-	from, errFrom := d.commit(revert.Parents[0])
-	floor, _, errFloor := d.all.Find(from.id)
-	if err := cmp.Or(errFrom, errFloor); err != nil {
-		return err
-	}
-	for n, c := 0, k.tip; c.id != from.id && len(c.Parents) > 0 && n < maxPrivateSteps; n++ {
-		look := newDraft(k.ctx, d.hash, d.all, nil, k.added) // Each commit has a budget of its own.
-		o, isStored, errFind := d.all.Find(c.id)
-		parent, errParent := look.commit(c.Parents[0])
-		if err := cmp.Or(errFind, errParent, cost.Check(k.ctx)); err != nil || (isStored && o.Level <= floor.Level) {
-			return err
-		}
-		if n < maxInspected || bytes.Contains(c.Message, []byte("This reverts commit")) {
-			if did, err := k.completes(look, treeChange{parent.Tree, c.Tree}, treeChange{from.Tree, revert.Tree}); err != nil {
-				return err
-			} else if did {
-				return unlandable("since this revert was asked for, %s has taken the change out, and it has been brought back; ask again if you still mean it", c.id)
-			}
-		}
-		c = parent
-	}
-	return nil
+// An inspection is what is known of the commits since a revert was made.
+type inspection struct {
+	// follows has those that need no further look, and says whether each has the revert's parent in its history.
+	follows map[git.ID]bool
+	// traces has the likeliest first.
+	traces []trace
 }
 
-// completes reports whether a step of the branch leaves a change with nothing to do, which had something before.
-func (k *stack) completes(d *draft, step, change treeChange) (bool, error) {
-	if touches, err := d.shareAFile(step, change); !touches || err != nil {
-		return false, err
+// checkNotStale is for a revert that would change the branch.
+func (k *stack) checkNotStale(d *draft, o *order, revert commitAt) error {
+	s := &scan{draft: newDraft(k.ctx, d.hash, d.all, nil, k.added)}
+	err := s.inspect(&o.inspected, revert, k.tip.id)
+	if errors.Is(err, errTooLarge) || errors.Is(err, merge.ErrTooLarge) {
+		return unlandable("since this revert was asked for, too much has changed to tell whether the change has been taken out and brought back; " +
+			"ask again if you still mean it")
 	}
-	isDone := func(tree git.ID) (bool, error) { return k.mergesTo(d, tree, change[0], tree, change[1]) }
-	if after, err := isDone(step[1]); !after || err != nil {
-		return false, err
+	return err
+}
+
+// inspect looks at each commit after its parents, which is also the cheapest order in which to read a file's versions.
+func (s *scan) inspect(v *inspection, revert commitAt, tip git.ID) error {
+	from, errFrom := s.commit(revert.Parents[0])
+	floor, _, err := s.all.Find(from.id)
+	if err = cmp.Or(errFrom, err); err == nil && v.follows == nil {
+		v.traces, err = s.tracesOf(nil, treeChange{from.Tree, revert.Tree}, nil)
+		v.follows = map[git.ID]bool{from.id: true}
 	}
-	before, err := isDone(step[0])
-	return !before && err == nil, err
+	type visit struct {
+		id, tree git.ID
+		parents  []git.ID
+	}
+	for path := []visit{{id: tip}}; len(path) > 0 && err == nil; {
+		c := &path[len(path)-1]
+		_, isKnown := v.follows[c.id]
+		switch {
+		case isKnown:
+			path = path[:len(path)-1]
+		case c.tree.IsZero():
+			if o, isStored, err := s.all.Find(c.id); err != nil {
+				return err
+			} else if isStored && o.Level <= floor.Level {
+				v.follows[c.id] = false
+				continue
+			}
+			c.tree, c.parents, err = s.links(c.id)
+			for _, parent := range c.parents {
+				path = append(path, visit{id: parent})
+			}
+			const visitBytes = 256
+			err = cmp.Or(err, cost.Of(s.ctx).Reserve(draftPurpose, visitBytes*int64(len(path)+len(v.follows))))
+		case !slices.ContainsFunc(c.parents, func(id git.ID) bool { return v.follows[id] }):
+			v.follows[c.id] = false
+		default:
+			if err = s.checkHasChange(v, c.id, c.tree, treeChange{from.Tree, revert.Tree}); err == nil {
+				v.follows[c.id] = true
+			}
+		}
+	}
+	return err
+}
+
+func (s *scan) checkHasChange(v *inspection, commit, tree git.ID, revert treeChange) error {
+	for i := range v.traces {
+		if found, err := s.finds(&v.traces[i], tree); found || err != nil {
+			v.traces[0], v.traces[i] = v.traces[i], v.traces[0]
+			return err
+		}
+	}
+	reverted, err := s.merge(revert[0], tree, revert[1])
+	if _, conflicts := errors.AsType[*merge.Conflict](err); conflicts || (err == nil && reverted == tree) {
+		return unlandable("since this revert was asked for, %s has taken the change out or altered it, and it has been brought back; "+
+			"ask again if you still mean it", commit)
+	} else if err != nil {
+		return err
+	}
+	traces, err := s.tracesOf(nil, treeChange{tree, reverted}, nil)
+	traces = append(traces, v.traces...)
+	v.traces = traces[:min(len(traces), maxTraces)]
+	return err
 }
