@@ -65,9 +65,8 @@ type Set struct {
 // A Proposer writes to one repository's log, and reads it through the replica.
 type Proposer struct {
 	*replica.Replica
-	set *Set
-	// updatesInFlight counts the refs of the large pushes that have been submitted.
-	updatesInFlight *semaphore.Weighted
+	set   *Set
+	turns turns
 	// swapped is the last index that this server wrote, or nil.
 	swapped atomic.Pointer[wal.Index]
 	// dated is the last date that this server has given the log, or nil.
@@ -114,9 +113,16 @@ func (s *Set) Close() {
 // Leading reports whether this server is the repository's primary.
 func (s *Set) Leading(repo wal.Repo) bool { return s.commits.Leading(repo) }
 
-// Credit is the least of the store's, the committer's, the replica's and the folds'.
+// Credit is the least of the store's, the committer's, the replica's, the folds' and that of the pushes of many refs.
 func (s *Set) Credit(repo wal.Repo) credit.Credit {
-	return min(s.storage.Credit(), s.commits.Credit(repo), s.Set.Credit(repo))
+	least := min(s.storage.Credit(), s.commits.Credit(repo), s.Set.Credit(repo))
+	s.mu.Lock()
+	p := s.byRepo[repo]
+	s.mu.Unlock()
+	if p != nil {
+		least = min(least, p.turns.credit())
+	}
+	return least
 }
 
 // LastSwapTime is [commit.Service.LastSwapTime].
@@ -134,7 +140,7 @@ func (s *Set) Open(repo wal.Repo) *Proposer {
 		return p
 	}
 	p := &Proposer{
-		Replica: r, set: s, updatesInFlight: semaphore.NewWeighted(maxUpdatesInFlight),
+		Replica: r, set: s, turns: turns{updates: semaphore.NewWeighted(maxUpdatesInFlight)},
 		borrowed: borrowChecks{set: s, replica: r}, pause: pause{replica: r},
 	}
 	s.byRepo[repo] = p

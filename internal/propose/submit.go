@@ -7,19 +7,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/phase"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
 
-const (
-	// maxStamps bounds how often an entry is given a new id, when it comes back void.
-	maxStamps = 4
-	// Every push waits while those before it in the log are applied. So pushes of over fewUpdates
-	// refs go in turn: one at a time, or as many as have maxUpdatesInFlight between them.
-	fewUpdates         = 256
-	maxUpdatesInFlight = 16 << 10
-)
+// maxStamps bounds how often an entry is given a new id, when it comes back void.
+const maxStamps = 4
 
 // A Submission is an entry on its way to the log.
 type Submission struct {
@@ -85,6 +80,10 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err != nil {
 			return wal.Verdict{}, err
 		}
+		endSparing, err := cost.Spare(ctx)
+		if err != nil {
+			return wal.Verdict{}, err
+		}
 		checkBorrowed := p.borrowed.beside(base, e)
 		verdict, err := p.decide(ctx, proposal)
 		if err == nil && verdict.Code == wal.Accepted {
@@ -95,6 +94,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err == nil && verdict.Code == wal.Accepted && e.Creates(base) && base.Log.Forked > 0 {
 			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.
 		}
+		endSparing()
 		if err != nil {
 			return wal.Verdict{}, replica.Unknown(err)
 		}
@@ -131,20 +131,6 @@ func (p *Proposer) attachHooks(ctx context.Context, base *wal.State, e *wal.Entr
 	all, err := p.set.config.SharedHooks(ctx)
 	e.Attach = base.Unattached(all)
 	return err
-}
-
-// awaitTurn ends if storage is down. Otherwise each push in the line would find that out in its turn.
-func (p *Proposer) awaitTurn(ctx context.Context, e *wal.Entry) (end func(), _ error) {
-	if e.Push == nil || len(e.Push.Updates) <= fewUpdates {
-		return func() {}, nil
-	}
-	weight := int64(min(len(e.Push.Updates), maxUpdatesInFlight))
-	ctx, stop := p.set.storage.Wait(ctx)
-	defer stop()
-	if p.updatesInFlight.Acquire(ctx, weight) != nil {
-		return nil, context.Cause(ctx)
-	}
-	return func() { p.updatesInFlight.Release(weight) }, nil
 }
 
 // stamp ties an entry to the log of base, and gives it its time and an id.

@@ -156,7 +156,7 @@ func (f *follower) advanceOnceLocked() error {
 		releaseTables(next.tables)
 		return nil
 	}
-	f.timeStepLocked(next.state.Position, time.Since(begun))
+	f.timeStepLocked(next.state, time.Since(begun))
 	f.publishLocked(next)
 	f.advanced = time.Now()
 	if f.preloading {
@@ -171,12 +171,14 @@ func (f *follower) advanceOnceLocked() error {
 	return nil
 }
 
-func (f *follower) timeStepLocked(to wal.Position, took time.Duration) {
+func (f *follower) timeStepLocked(to *wal.State, took time.Duration) {
+	entries, updates := to.Position, to.Pushed().Updates
 	if f.current != nil {
-		to -= min(to, f.current.state.Position)
+		entries -= min(entries, f.current.state.Position)
+		updates -= min(updates, f.current.state.Pushed().Updates)
 	}
-	if to > 0 {
-		f.stepTook, f.stepEntries = took, to
+	if entries > 0 {
+		f.stepTook, f.stepEntries, f.updatesPerEntry = took, entries, updates/int64(entries)
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	maxSteps = 24
 
 	// A replica is behind with a lag of behindLag, and from hopelessLag it might give no verdict in time.
-	// A stall does not count unless it leaves minLagEntries, since fewer are applied in a moment.
+	// A stall does not count unless it leaves minLagEntries, or the updates of refs that so many pushes of few would make, since less is applied in a moment.
 	behindLag     = 2 * stepTime
 	hopelessLag   = 6 * stepTime
 	minLagEntries = 2048
@@ -36,9 +37,20 @@ const (
 	packWeightBytes = 8 << 10
 	// Their credit halves foldSteps times before they weigh twice that.
 	foldSteps = 8
+
+	// A replica keeps the updates of refs until its next checkpoint. It asks for one once they take a part in askingShare of
+	// the memory. Their credit falls from unfoldedShare on, and from heldShare on, pushes of many refs are held back, and then refused.
+	askingShare  = 32
+	heldShare    = 8
+	refusedShare = 4
+	// None is held back for less than fewPushedBytes of them.
+	fewPushedBytes = 4 << 20
 )
 
-var errLagging = fmt.Errorf("this server is far behind the repository's log: %w", cost.ErrBusy)
+var (
+	errLagging  = fmt.Errorf("this server is far behind the repository's log: %w", cost.ErrBusy)
+	errUnstored = fmt.Errorf("too many changes of refs are waiting for a checkpoint: %w", cost.ErrBusy)
+)
 
 // A backlog is the heads that a replica has yet to apply.
 type backlog struct {
@@ -98,20 +110,32 @@ func (b *backlog) reach(v *readState) {
 
 // lag returns for how long the log has moved on without the replica. It does not grow while storage is out.
 func (b *backlog) lag(p progress) time.Duration {
-	if len(b.stops) == 0 || p.head.Index.Position < p.current.state.Position+minLagEntries {
+	if len(b.stops) == 0 || !p.hasMuchToApply() {
 		return 0
 	}
 	return p.lastActivity.Sub(b.stops[0].since)
 }
 
+// hasMuchToApply takes the entries ahead to have as many updates as the last step's had.
+func (p progress) hasMuchToApply() bool {
+	entries := p.head.Index.Position - min(p.head.Index.Position, p.current.state.Position)
+	return entries >= minLagEntries || int64(entries)*p.updatesPerEntry >= minLagEntries*wal.FewUpdates
+}
+
 // judge follows each change of the head or the read state.
 func (b *backlog) judge(p progress, memoryBytes int64) {
-	var weight int64
+	var weight, smallBytes, pushedBytes int64
 	if p.current != nil {
+		smallBytes = p.current.packs.unfoldedBytes + (listedBytes+entryBytes)*p.current.packs.unfolded
+		pushedBytes = p.current.pushedBytes()
 		weight = p.current.packs.unfoldedBytes + packWeightBytes*p.current.packs.unfolded
 	}
 	allowed := max(2*overdueBytes, memoryBytes/unfoldedShare)
 	least := min(credit.Of(b.lag(p), behindLag, stepTime/2), credit.Of(weight, allowed, allowed/foldSteps))
+	// On a small server, that would be full until [Replica.CheckRoom] refuses every account's pushes.
+	least = min(least, credit.Of(smallBytes, memoryBytes*5/32, memoryBytes/128))
+	allowed = memoryBytes / unfoldedShare
+	least = min(least, credit.Of(pushedBytes, allowed, allowed/foldSteps))
 	b.shortfall.Store(math.Float64bits(float64(credit.Full - least)))
 	b.hopeless.Store(b.lag(p) >= hopelessLag)
 	b.tooSlow.Store(p.outlook() >= hopelessLag)
@@ -120,7 +144,7 @@ func (b *backlog) judge(p progress, memoryBytes int64) {
 // outlook returns how long the replica will take to reach the head, by its last step. The lag does not tell that:
 // a replica at a tenth of the log's pace takes ten times as long. Nor has a replica any lag just after its first step.
 func (p progress) outlook() time.Duration {
-	if p.current == nil || p.stepEntries == 0 || p.head.Index.Position < p.current.state.Position+minLagEntries {
+	if p.current == nil || p.stepEntries == 0 || !p.hasMuchToApply() {
 		return 0
 	}
 	steps := float64(p.head.Index.Position-p.current.state.Position) / float64(p.stepEntries)
@@ -140,16 +164,40 @@ func (s *Set) Credit(repo wal.Repo) credit.Credit {
 }
 
 // AwaitPace holds back a push whose verdict the replica might not reach in time. That would need it to catch up in
-// any case, and until it is sent it can still be refused.
+// any case, and until it is sent it can still be refused. It also waits for a round that would free memory for it.
 func (r *Replica) AwaitPace(ctx context.Context, e *wal.Entry) error {
-	if e.Push == nil || !r.log.backlog.tooSlow.Load() {
+	if e.Push == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, maxHeldTime, errLagging)
+	if v := r.log.observe().current; r.set.needsRoundFor(e, v) {
+		r.set.report(Crowded{Repo: r.repo, Position: v.state.Position})
+	} else if !r.log.backlog.tooSlow.Load() {
+		return nil
+	}
+	held, cancel := context.WithTimeoutCause(ctx, maxHeldTime, errLagging)
 	defer cancel()
-	v, err := r.log.await(ctx, func(p progress) bool { return p.outlook() < hopelessLag })
+	v, err := r.log.await(held, func(p progress) bool { return p.outlook() < hopelessLag && !r.set.needsRoundFor(e, p.current) })
 	if err == nil {
 		v.release()
 	}
-	return err
+	if !errors.Is(err, errLagging) || r.log.backlog.tooSlow.Load() {
+		return err
+	}
+	// A round may be slow beside an import, which should not fail for that.
+	if e.HasManyUpdates() && r.log.observe().current.pushedBytes() >= max(r.set.config.MemoryBytes/refusedShare, fewPushedBytes) {
+		return errUnstored
+	}
+	return r.CheckRoom(e)
+}
+
+// needsRoundFor is true of a push of many refs if the replica has many. Of any push it is
+// true if the replica has its part in the sum of what is unfolded, and that is halfway to refusing pushes.
+func (s *Set) needsRoundFor(e *wal.Entry, v *readState) bool {
+	memoryBytes := s.config.MemoryBytes
+	if e.HasManyUpdates() && v.pushedBytes() >= max(memoryBytes/heldShare, fewPushedBytes) {
+		return true
+	}
+	sum := s.memory.unfoldedBytes.Load() + s.memory.pushedBytes.Load() + s.memory.headBytes.Load()
+	own := v.unfoldedBytes() + v.pushedBytes()
+	return sum >= memoryBytes/4 && own >= fewUnfoldedBytes && own < sum/2
 }

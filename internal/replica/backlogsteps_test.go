@@ -20,7 +20,7 @@ func TestFoldsAreBehindByPacksAndByBytes(t *testing.T) {
 		{5000, 4000, 256 << 20, false}, // Two rounds of the reference load.
 	} {
 		var b backlog
-		b.judge(progress{current: &readState{packs: packList{unfolded: c.packs, unfoldedBytes: c.packs * c.packBytes}}}, c.memoryBytes)
+		b.judge(progress{current: &readState{state: new(wal.State), packs: packList{unfolded: c.packs, unfoldedBytes: c.packs * c.packBytes}}}, c.memoryBytes)
 		if behind := b.credit() < credit.Full; behind != c.want || b.hopeless.Load() {
 			t.Errorf("%+v: behind: %t, hopeless: %t", c, behind, b.hopeless.Load())
 		}

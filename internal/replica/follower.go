@@ -78,6 +78,8 @@ type progress struct {
 	// stepTook is the time of the last step that applied any entries, and stepEntries their number.
 	stepTook    time.Duration
 	stepEntries wal.Position
+	// updatesPerEntry is how many refs they changed, on average.
+	updatesPerEntry int64
 	// rebaseFailure is why a checkpoint last could not be loaded, unless it had been replaced. Each is a new value.
 	rebaseFailure error
 }
@@ -269,7 +271,7 @@ func (f *follower) hasPeriodicWork() bool {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	mayBeOverdue := f.current.unfoldedBytes() >= min(overdueBytes, f.set.config.MemoryBytes/8)
+	mayBeOverdue := f.set.isOverdue(f.current) || f.set.hasManyUnstored(f.current)
 	return f.running || f.costly.Load() || f.packs.folded.Bytes() > 0 || mayBeOverdue
 }
 

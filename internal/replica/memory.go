@@ -33,8 +33,8 @@ type memoryUse struct {
 	heapBytes, headBytes atomic.Int64
 	// foldedBytes is the part of that which is in [packList.folded].
 	foldedBytes atomic.Int64
-	// stateBytes, receiptBytes and unfoldedBytes are the sums of theirs.
-	stateBytes, receiptBytes, unfoldedBytes atomic.Int64
+	// stateBytes, receiptBytes, unfoldedBytes and pushedBytes are the sums of theirs.
+	stateBytes, receiptBytes, unfoldedBytes, pushedBytes atomic.Int64
 }
 
 func (f *Files) countHeap(bytes int64) {
@@ -134,6 +134,22 @@ func (v *readState) unfoldedBytes() int64 {
 		return 0
 	}
 	return v.packs.unfoldedBytes + listedBytes*v.packs.unfolded + entryBytes*v.state.EntriesAfter(v.head.Index.Checkpoint.Position)
+}
+
+// pushedBytes is the memory that the move to a newer checkpoint would free.
+func (v *readState) pushedBytes() int64 {
+	if v == nil || v.state.Life != wal.Alive {
+		return 0
+	}
+	return v.state.Pushed().Bytes
+}
+
+func (s *Set) hasManyUnstored(v *readState) bool {
+	return v.pushedBytes() >= s.config.MemoryBytes/askingShare
+}
+
+func (s *Set) isOverdue(v *readState) bool {
+	return v.unfoldedBytes() >= min(overdueBytes, s.config.MemoryBytes/8)
 }
 
 // hasTooMuchUnfolded is true once that is a quarter of the memory in one replica, or half in all.

@@ -64,6 +64,7 @@ func (f *follower) setCurrentLocked(v *readState) {
 		f.set.memory.headBytes.Add(-int64(f.current.head.Size()))
 	}
 	f.set.memory.unfoldedBytes.Add(v.unfoldedBytes() - f.current.unfoldedBytes())
+	f.set.memory.pushedBytes.Add(v.pushedBytes() - f.current.pushedBytes())
 	f.current = v
 	f.backlog.reach(v)
 	f.backlog.judge(f.progress, f.set.config.MemoryBytes)

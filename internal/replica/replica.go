@@ -20,6 +20,9 @@ type Replica struct {
 	answers *answers
 	warmer  *warmer
 	keeper  *keeper
+	// asked is when the set's ticks last reported it as one of the heaviest, and askedAt its position then.
+	asked   time.Time
+	askedAt wal.Position
 }
 
 func newReplica(s *Set, repo wal.Repo) *Replica {

@@ -146,6 +146,18 @@ func (s *residents) all() []*Replica {
 	return set
 }
 
+// inUse returns the replicas that cannot be evicted.
+func (s *residents) inUse() (used []*Replica) {
+	for repo := range s.awake.Range {
+		s.mu.Lock()
+		if r := s.byRepo[repo.(wal.Repo)]; r != nil && r.users > 0 {
+			used = append(used, r.Replica)
+		}
+		s.mu.Unlock()
+	}
+	return used
+}
+
 // unusedFor returns the costly replicas that nobody has had open for so long.
 func (s *residents) unusedFor(d time.Duration) (unused []*Replica) {
 	s.mu.Lock()

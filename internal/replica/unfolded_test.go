@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -59,7 +58,7 @@ func TestFoldsAreAskedForBeforeTheSumRefusesAPush(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		for need := range set.Needs(ctx) {
-			if overdue, ok := need.(replica.Overdue); ok && !overdue.Refusing {
+			if _, ok := need.(replica.Heavy); ok {
 				asked++
 			}
 		}
@@ -67,5 +66,7 @@ func TestFoldsAreAskedForBeforeTheSumRefusesAPush(t *testing.T) {
 			t.Fatalf("a push gets %v; want the sum to be over its bound", err)
 		}
 	})
-	knownbug.ShowsIf(t, "watched-repositories-refuse-pushes", asked == 0, "a push is refused, and no fold was asked for before that")
+	if asked < repos/2 {
+		t.Errorf("a push is refused, and only %d of %d repositories have asked for a fold", asked, repos)
+	}
 }

@@ -74,3 +74,10 @@ func (s *server) shrink() {
 		s.replicas.Shrink()
 	}
 }
+
+func (s *server) cachedBytes() int64 {
+	if !s.assembled.Load() {
+		return 0
+	}
+	return s.replicas.CachedBytes()
+}

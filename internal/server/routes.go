@@ -132,7 +132,7 @@ func (s *server) flowConfig() flow.Config {
 		pushListing = "" // The log has every request.
 	}
 	return flow.Config{
-		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink,
+		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink, CachedBytes: s.cachedBytes,
 		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Metrics: s.metrics,
 		Credit: s.credit, PushListing: pushListing, OnOverload: s.noteOverload,
 	}
@@ -152,6 +152,8 @@ func (s *server) identify(r *http.Request) (account []string, stage flow.Stage) 
 		}
 	case isSmallPost(r) && r.Header.Get("Content-Type") == "application/x-git-receive-pack-request":
 		stage = flow.ContinuesPush
+	case r.Method == http.MethodPost && r.Header.Get("Content-Type") == "application/x-git-receive-pack-request":
+		stage = flow.ContinuesLargePush
 	case r.Method == http.MethodPost && strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-git-"):
 		stage = flow.Continues
 	case token == "" && smarthttp.IsKnock(r):

@@ -60,6 +60,21 @@ func Of(ctx context.Context) Meter {
 	return Free{}
 }
 
+// A Sparer is a [Meter] that can cut its request off.
+type Sparer interface {
+	// Spare keeps it from doing so until done is called. It fails if it already has.
+	Spare() (done func(), err error)
+}
+
+// Spare comes before a change is sent, since the outcome would be unknown if the request were then cut off.
+// If it fails, the change must not be sent.
+func Spare(ctx context.Context) (done func(), err error) {
+	if s, ok := Of(ctx).(Sparer); ok {
+		return s.Spare()
+	}
+	return func() {}, nil
+}
+
 // Check is a step of long work. It fails if the work is no longer wanted, and lets others take their turns.
 func Check(ctx context.Context) error { return cmp.Or(Of(ctx).Work(0), ctx.Err()) }
 

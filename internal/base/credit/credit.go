@@ -1,7 +1,7 @@
 // Package credit turns a backlog into the share of new pushes that a server may begin.
 //
-// A push passes five stages that can be short: its server's processors, the store, the committer, the replica that follows the log, and
-// the primary's folds. Each measures its own backlog, and the least of their credits holds. Waiting for a store that is merely
+// A push passes several stages that can be short: its server's processors and memory, the store, the committer, the replica that follows the log, and
+// the folds and checkpoints. Each measures its own backlog, and the least of their credits holds. Waiting for a store that is merely
 // slow, or silent, is no backlog, since refusing would not shorten it, and Git never repeats a 503.
 package credit
 

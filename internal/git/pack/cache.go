@@ -127,6 +127,23 @@ func (c *Cache) Weight(tree git.ID) git.Weight {
 	return 0
 }
 
+// Bytes returns what [Cache.Clear] would free.
+func (c *Cache) Bytes() (bytes int64) {
+	for i := range c.shards {
+		bytes += c.shards[i].bytes()
+	}
+	if c.large != nil {
+		bytes += c.large.bytes()
+	}
+	return bytes
+}
+
+func (s *cacheShard) bytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usedBytes
+}
+
 // Clear forgets everything, and frees the memory.
 func (c *Cache) Clear() {
 	for i := range c.shards {

@@ -221,4 +221,8 @@ func (s *State) Rebase(m *Manifest, tables []*refs.Table) {
 	s.History = m.History
 	s.events.dropWhile(stored)
 	s.events = queue[Event]{items: slices.Clone(s.events.items)}
+	s.pushed = Pushed{}
+	for i := range s.events.items {
+		s.pushed.add(&s.events.items[i])
+	}
 }

@@ -57,10 +57,32 @@ func (k EventKind) ConcernsAllRefs() bool { return k != EventPush && k != EventC
 // shared and must not be changed.
 func (s *State) Events() []Event { return s.events.items }
 
+// Pushed counts the updates of refs that pushes have made.
+type Pushed struct {
+	Updates int64
+	// Bytes is about what they take of a state's memory, as events and as changed refs.
+	Bytes int64
+}
+
+// Pushed is of the pushes since the state's checkpoint.
+func (s *State) Pushed() Pushed { return s.pushed }
+
+func (p *Pushed) add(e *Event) {
+	const updateBytes = 320
+	if e.Kind != EventPush {
+		return
+	}
+	p.Updates += int64(len(e.Updates))
+	for i := range e.Updates {
+		p.Bytes += updateBytes + int64(len(e.Updates[i].Name))
+	}
+}
+
 func (s *State) record(e *Entry, event Event) {
 	event.Position, event.UnixMillis = s.Position, e.UnixMillis
 	event.Actor, event.Agent, event.RequestName = e.Actor, e.Agent, e.RequestName
 	s.events.push(event)
+	s.pushed.add(&event)
 	if e.Format >= Format9 && s.Gate.SuccessorsFrom == 0 {
 		s.Gate.SuccessorsFrom = s.Position
 	} else if e.Format < Format9 && len(event.Landed) > 0 { // Servers learn of a raise one by one.

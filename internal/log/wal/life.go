@@ -132,7 +132,7 @@ func (s *State) erase() {
 		s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Log.Forked, s.Tables})
 	}
 	if len(s.Log.Parting) == 0 && !s.Log.keepsDeletedEvents(0, s.Position) {
-		s.History, s.events = nil, queue[Event]{}
+		s.History, s.events, s.pushed = nil, queue[Event]{}, Pushed{}
 	}
 	s.Facts = Facts{Generation: s.Generation, Log: s.Log, Born: s.Position}
 	s.Refs, s.Tables = refs.NewMap(), nil

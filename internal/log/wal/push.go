@@ -40,6 +40,12 @@ type Push struct {
 	DeletesSpent bool       `cbor:"1102,keyasint,omitempty"`
 }
 
+// FewUpdates take about as long to apply as the rest of an entry does, and a few times its memory.
+const FewUpdates = 8
+
+// HasManyUpdates reports whether it is a push of over [FewUpdates] refs.
+func (e *Entry) HasManyUpdates() bool { return e.Push != nil && len(e.Push.Updates) > FewUpdates }
+
 // Believe has the push judged on its server's word, where the verdict would rest on checks or waiting landings.
 func (p *Push) Believe() {
 	switch {

@@ -28,6 +28,7 @@ type State struct {
 	// can have events of an earlier repository, for [LogFacts.Parting] and [LogFacts.Recoverable] alone.
 	History []Segment
 	events  queue[Event]
+	pushed  Pushed
 
 	Recent   Recent
 	Timeline Timeline

@@ -141,6 +141,11 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 	if err := cmp.Or(err, cost.Of(ctx).Reserve(orderPurpose, orderCopies*int64(len(body))), hangup.Check(ctx)); err != nil {
 		return nil, err
 	}
+	endSparing, err := cost.Spare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endSparing()
 	cost.Of(ctx).Pause()
 	ctx, cancel := context.WithTimeout(cost.With(ctx, cost.Free{}), answerTimeout)
 	defer cancel()

@@ -71,6 +71,10 @@ func (s *Service) meetNeeds() {
 			})
 		case replica.Crowded:
 			s.CheckpointSoon(need.Repo, need.Position)
+		case replica.Heavy:
+			if !s.config.OwnMachine {
+				s.CheckpointSoon(need.Repo, need.Position)
+			}
 		}
 	}
 }

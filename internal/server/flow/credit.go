@@ -23,6 +23,9 @@ const (
 	// A push that has had its listing has listedFactor times the credit. It is refused only if refusing listings does not help.
 	listedFactor = 32
 	// The processors' backlog swings by more than that. So their credit gets the factor twice if the listing was on the same connection.
+	// The memory's credit is full until a request has waited for allowedMemoryWait, and halves with each memoryWaitStep more.
+	allowedMemoryWait = time.Second
+	memoryWaitStep    = 100 * time.Millisecond
 	// The averages are over so many requests, and so many ticks.
 	timedRequests = 128
 	timedTicks    = 16
@@ -107,6 +110,15 @@ func (c *Controller) creditLocked() credit.Credit {
 	return own
 }
 
+// memoryCreditLocked goes by the line for small memory. The one that an outage leaves is no backlog.
+func (c *Controller) memoryCreditLocked() credit.Credit {
+	waiters := c.pools[smallMemory].waiters
+	if len(waiters) == 0 || c.wasLatelyOut() {
+		return credit.Full
+	}
+	return credit.Of(now()-waiters[0].made, allowedMemoryWait, memoryWaitStep)
+}
+
 // timeTick finds out how long a goroutine that was due at some time has to wait behind all others.
 func (c *Controller) timeTick(due time.Duration) {
 	runtime.Gosched()
@@ -136,7 +148,7 @@ func (a *account) isBelowShare(least int) bool {
 
 // admitPush counts a push's request until it ends. A knock has no token, so nothing says whose share it is, and it is never turned away here.
 func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
-	if !stage.isOfPush() {
+	if !stage.isOfPush() && stage != ContinuesLargePush {
 		return nil
 	}
 	t.c.mu.Lock()
@@ -144,10 +156,10 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 	if t.account == nil {
 		return nil
 	}
-	if t.c.refusesLocked(t, stage, ofLog, true) {
+	if stage.isOfPush() && t.c.refusesLocked(t, stage, ofLog, true) {
 		return cost.ErrBusy
 	}
-	t.isPush = true
+	t.isPush, t.isLargePush = stage.isOfPush(), stage == ContinuesLargePush
 	t.countPushingLocked(1)
 	return nil
 }
@@ -156,6 +168,7 @@ func (t *Ticket) admitPush(stage Stage, ofLog credit.Credit) error {
 func (c *Controller) refusesLocked(t *Ticket, stage Stage, ofLog credit.Credit, begins bool) bool {
 	l := &c.ledger
 	own := c.creditLocked()
+	ofLog = min(ofLog, c.memoryCreditLocked())
 	earned := min(own, ofLog)
 	if stage == ContinuesPush && t.followsListing {
 		earned = min(own*listedFactor, ofLog)
@@ -184,10 +197,12 @@ func (c *Controller) refusesLocked(t *Ticket, stage Stage, ofLog credit.Credit, 
 // endPushLocked may be repeated.
 func (t *Ticket) endPushLocked() {
 	if t.isPush {
-		t.isPush = false
 		t.c.ledger.noteEnd()
+	}
+	if t.isPush || t.isLargePush {
 		t.countPushingLocked(-1)
 	}
+	t.isPush, t.isLargePush = false, false
 }
 
 func (t *Ticket) countPushingLocked(change int) {

@@ -5,9 +5,10 @@
 //	processors, calls to the bucket, revocations   are taken in turns     queue.go
 //	new operations                                 wait, or are refused   entrance.go
 //	small pushes                                   begin on credit        credit.go, early.go
-//	memory, temporary files, sockets               are reserved           pool.go
+//	memory, temporary files, sockets               are reserved           pool.go, expect.go
 //	the link                                       is kept from filling   link.go
 //	the real heap                                  is watched             heap.go
+//	changes that have been sent                    are not cut off        spare.go
 //	a client's pace                                has a least rate       conn.go
 //
 // Every connection always has one [Ticket]: its present request's, or one for the wait between
@@ -58,6 +59,8 @@ type Config struct {
 	DiskBytes func(usedBytes int64) int64
 	// Shrink empties caches, when the heap is near the budget.
 	Shrink func()
+	// CachedBytes, unless nil, returns the least that Shrink would free.
+	CachedBytes func() int64
 	// Wait returns the context for a wait for memory. It ends if the bucket is down, when none may come free.
 	Wait func(context.Context) (_ context.Context, done func())
 	// SinceOutage, unless nil, returns the time since the bucket last kept all requests waiting.
@@ -88,6 +91,7 @@ type Controller struct {
 	pools             [poolCount]*pool
 	ledger            ledger
 	heap              heapWatch
+	expecting         expecting
 	link              link
 	ticking           bool
 	// While it is ticking, nextTick is set for tickDue.
@@ -99,6 +103,7 @@ type Controller struct {
 func New(config Config) *Controller {
 	c := &Controller{config: config, root: newAccount(nil, ""), heap: heapWatch{read: readHeap}}
 	c.ledger = ledger{lastCalm: now(), lastBusy: now(), overloadedUntil: now()}
+	c.expecting.tickets = map[*Ticket]struct{}{}
 	c.urgent = newAccount(c.root, "upkeep")
 	c.leisurely = newAccount(c.root, anonymous)
 	c.queues = [queueCount]*queue{

@@ -47,6 +47,8 @@ const (
 	Continues
 	// ContinuesPush is the later request of a small push.
 	ContinuesPush
+	// ContinuesLargePush is that of any other. It takes turns as other long work does, and is turned away only for lack of memory.
+	ContinuesLargePush
 	// Knocks is a request that costs next to nothing without a token. Git begins every operation with
 	// one, to learn that it needs its token, so it is counted with the handshake and not with strangers' work.
 	Knocks
@@ -134,6 +136,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if stage.isOfPush() && t.c.config.Credit != nil {
 		t.credit = t.c.config.Credit(r.URL.Path)
 	}
+	if stage.isOfPush() || stage == ContinuesLargePush {
+		t.expectBody(r.ContentLength)
+	}
 	// Otherwise package http would read the rest of a body by itself, unmeasured, when the answer begins.
 	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/1 always can.
 	if err := t.begin(stage, headerBytes); err != nil {
@@ -216,7 +221,7 @@ func (t *Ticket) begin(stage Stage, headerBytes int64) error {
 	}
 	t.conn.listed = stage == StartsPush
 	t.c.mu.Lock()
-	err := t.awaitHoldLocked(smallMemory, connBytes)
+	err := t.awaitHoldLocked(smallMemory, connBytes+t.expectedBytes)
 	heldBack := stage <= StartsPush && t.c.isHeldBackLocked(t.account)
 	t.c.mu.Unlock()
 	switch {
@@ -263,7 +268,7 @@ func (a answer) Write(p []byte) (total int, err error) {
 		a.ticket.conn.Cork()
 	}
 	for step := range slices.Chunk(p, StepBytes) {
-		if err := a.ticket.Work(0); err != nil {
+		if err := a.ticket.Work(0); err != nil && !a.ticket.mayStillAnswer(len(p)) {
 			return total, err
 		}
 		n, err := a.ResponseWriter.Write(step)
@@ -337,6 +342,9 @@ func (b *body) receive(p []byte) (int, error) {
 	}
 	n, err := b.source.Read(p)
 	resume(n)
+	if err != nil && !errors.Is(err, io.EOF) && errors.Is(context.Cause(t.ctx), cost.ErrBusy) {
+		err = cost.ErrBusy // The cut has ended the read.
+	}
 	b.read += int64(n)
 	b.unread -= int64(n)
 	b.ended = errors.Is(err, io.EOF)

@@ -9,8 +9,8 @@ import (
 )
 
 // Reservations are estimates, and one of them is wrong. So the real heap is watched too. When
-// what is live passes five eighths of the budget, the caches are emptied, and the account that
-// has most open loses half of its costly requests. That is repeated after each collection.
+// what is live passes five eighths of the budget, the caches are emptied. Unless that is enough, the account
+// that has most open loses half of its costly requests. That is repeated after each collection.
 
 const (
 	// A request that reserved too little still had to compute what it holds. So the first
@@ -64,7 +64,12 @@ func (c *Controller) watchHeapLocked() {
 	}
 	c.heap.handled = cycles
 	c.heap.blamed /= 2
-	culprits, cuts := c.culpritsLocked(), map[*account]int{}
+	var culprits []*Ticket
+	cachesSuffice := c.config.CachedBytes != nil && liveBytes-c.config.CachedBytes() <= c.config.MemoryBytes*5/8
+	if !cachesSuffice {
+		culprits = c.culpritsLocked()
+	}
+	cuts := map[*account]int{}
 	for _, t := range culprits[:(len(culprits)+1)/2] {
 		cuts[t.account]++
 		if cuts[t.account] == manyCuts {
@@ -77,7 +82,7 @@ func (c *Controller) watchHeapLocked() {
 	c.heap.collecting = true
 	go func() {
 		c.config.Shrink()
-		if len(culprits) > 0 {
+		if len(culprits) > 0 || cachesSuffice {
 			runtime.GC()
 		}
 		c.mu.Lock()
@@ -88,11 +93,11 @@ func (c *Controller) watchHeapLocked() {
 }
 
 // culpritsLocked returns the costly requests of whoever has most of them, the costliest first.
-// A request that has been small and quick is never among them, whatever else fills the heap.
+// A request that has been small and quick is never among them, whatever else fills the heap. Nor is one that has sent a change.
 func (c *Controller) culpritsLocked() (tickets []*Ticket) {
 	for t := range c.root.tickets() {
 		stalled := t.waiting.onClient > 0 && now()-t.arrived > time.Second
-		if t.used[processors] > slice || t.held[smallMemory] > suspectBytes || stalled {
+		if !t.isSpared() && (t.used[processors] > slice || t.held[smallMemory] > suspectBytes || stalled) {
 			tickets = append(tickets, t)
 		}
 	}

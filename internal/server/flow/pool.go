@@ -73,12 +73,15 @@ func (t *Ticket) holdLocked(kind poolKind, bytes int64) {
 
 // takeLocked raises what a ticket holds to bytes, cutting others off if need be, and reports whether it could.
 func (c *Controller) takeLocked(kind poolKind, t *Ticket, bytes int64) bool {
+	if kind == smallMemory && !c.fitsLocked(kind, t, bytes) {
+		c.takeBackExpectedLocked()
+	}
 	for !c.fitsLocked(kind, t, bytes) {
 		victim := c.victimLocked(kind, t, bytes-t.held[kind])
 		if victim == nil {
 			return false
 		}
-		victim.cutLocked(kind.String())
+		victim.giveWayLocked(kind)
 	}
 	t.holdLocked(kind, max(bytes, t.held[kind]))
 	return true
@@ -115,7 +118,7 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		}
 		if heaviest != nil {
 			leaf := heaviest.heaviestLeaf(kind)
-			if victim := leaf.mostWasteful(kind, func(other *Ticket) bool { return !other.mayAwaitVerdict() }); victim != nil {
+			if victim := leaf.mostWasteful(kind, func(other *Ticket) bool { return !other.isBegunPush() }); victim != nil {
 				return victim
 			}
 			return leaf.mostWasteful(kind, func(*Ticket) bool { return true })
@@ -127,8 +130,8 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 		if catchingUp && other.waiting.onClient == 0 && other.waited() <= catchUpPatience {
 			return false
 		}
-		if other.isPush && other.waiting.onClient == 0 && (kind == sockets || other.waiting.onMemory == 0) {
-			return false // Its outcome might be unknown. Credit bounds such pushes.
+		if other.isBegunPush() || (kind == sockets && other.isPush && other.waiting.onClient == 0) {
+			return false // Credit bounds such pushes.
 		}
 		// Everyone's connection begins as a newcomer, so one always gets a socket.
 		newcomer := kind == sockets && tenant.name == newcomers
@@ -146,9 +149,10 @@ func (c *Controller) victimLocked(kind poolKind, t *Ticket, lack int64) *Ticket 
 	})
 }
 
-// mayAwaitVerdict reports whether cutting it off could leave the outcome of a push unknown.
-func (t *Ticket) mayAwaitVerdict() bool {
-	return t.isPush && t.waiting.onClient == 0 && t.waiting.onMemory == 0
+// isBegunPush reports whether it has been sent to the log, or is on its way.
+func (t *Ticket) isBegunPush() bool {
+	mayJam := t.waiting.onMemory > 0 && t.waiting.inPool == smallMemory
+	return t.awaitsVerdict() || ((t.isPush || t.isLargePush) && t.waiting.onClient == 0 && !mayJam)
 }
 
 // heaviestLeaf follows whoever holds most, so that a token does not pay for another of its owner's.
@@ -170,7 +174,7 @@ func (a *account) mostWasteful(kind poolKind, eligible func(*Ticket) bool) (vict
 	var most float64
 	seen := 0
 	for t := range a.tickets() {
-		if t.held[kind] == 0 {
+		if t.held[kind] == 0 || (t.isSpared() && !t.awaitsVerdict()) {
 			continue
 		}
 		if waste := float64(t.held[kind]) * float64(1+t.waited()); waste > most && eligible(t) {

@@ -148,8 +148,9 @@ type noSocket struct {
 	socket
 }
 
-func (noSocket) Close() error        { return nil }
-func (noSocket) SetLinger(int) error { return nil }
+func (noSocket) SetReadDeadline(time.Time) error { return nil }
+func (noSocket) Close() error                    { return nil }
+func (noSocket) SetLinger(int) error             { return nil }
 
 // A fakeSocket is one end of a pair of the kernel's sockets. It waits on a condition and
 // not in the poller, so that the fake clock can move meanwhile.

@@ -52,10 +52,14 @@ type Ticket struct {
 	account   *account
 	seat      *seat
 	cut, peer bool
-	isPush    bool
-	turn      *turn
-	longStep  *turn
-	width     int
+	// isPush says that it is a small push in progress, and isLargePush any other.
+	isPush, isLargePush bool
+	// expectedBytes is the least that it holds of small memory, beside connBytes.
+	expectedBytes int64
+	turn          *turn
+	longStep      *turn
+	width         int
+	sparing       sparing
 	// entrance is where it waits for its first turn, until it has had that.
 	entrance *entrance
 	used     [queueCount]time.Duration
@@ -88,6 +92,8 @@ type waitState struct {
 	// queued counts its waits for each queue, and onMemory those for a pool.
 	queued   [queueCount]int
 	onMemory int
+	// inPool is that of the last.
+	inPool poolKind
 	// calls counts its reads of stored files that are under way, and allCalls all that it has begun.
 	calls, allCalls int
 }
@@ -320,7 +326,7 @@ func (t *Ticket) needsLocked() (needs [stackMemory + 1]int64) {
 	}
 	small := min(total, smallBytes)
 	large := cmp.Or(t.large, largeMemory)
-	needs[smallMemory] = connBytes + small
+	needs[smallMemory] = connBytes + max(small, t.expectedBytes)
 	needs[large] = min(total-small, t.c.pools[large].capacity/2)
 	return needs
 }
@@ -349,6 +355,7 @@ func (t *Ticket) awaitHoldLocked(kind poolKind, bytes int64) error {
 	defer done()
 	defer t.timeline.Begin(phase.OnMemory).End()
 	t.waiting.onMemory++
+	t.waiting.inPool = kind
 	err := t.awaitLocked(ctx, w.granted, w.timeout.C, kind.String())
 	t.waiting.onMemory--
 	if slices.Contains(p.waiters, w) {
@@ -414,6 +421,7 @@ func (t *Ticket) FromPeer() {
 // endLocked gives back all that the ticket has.
 func (t *Ticket) endLocked() {
 	t.endPushLocked()
+	t.endExpectingLocked()
 	t.pauseLocked()
 	for kind := range t.held {
 		t.holdLocked(poolKind(kind), 0)
@@ -422,15 +430,20 @@ func (t *Ticket) endLocked() {
 	t.account = nil
 }
 
-// cutLocked ends a request before its time. One that is not waiting for its client can still
-// say why, and its connection is closed after that.
+// cutLocked ends a request before its time. Unless its client has stalled, or has yet to read,
+// it can still say why, and its connection is closed after that.
 func (t *Ticket) cutLocked(short string) {
 	t.c.cuts.WithLabelValues(short).Inc()
+	hasStalled := t.waiting.onClient > 0 && (t.waited() > time.Second || short == sockets.String())
 	t.cut = true
 	t.cancel(cost.ErrBusy)
 	t.endLocked()
-	if t.idle || t.waiting.onClient > 0 {
+	switch {
+	case t.idle, t.waiting.unreadUntil != 0, hasStalled:
 		go t.conn.abort() // Closing waits for a write, which may need the lock.
+	case t.waiting.onClient > 0:
+		t.conn.stopReading()
+		_ = t.conn.SetReadDeadline(time.Now()) // It fails only if the connection is closed.
 	}
 }
 
@@ -468,6 +481,7 @@ type stacking struct{ upkeep }
 
 func (s stacking) Reserve(purpose string, bytes int64) error { return s.ticket.Reserve(purpose, bytes) }
 func (s stacking) Release(purpose string)                    { s.ticket.Release(purpose) }
+func (s stacking) Spare() (func(), error)                    { return s.ticket.Spare() }
 
 type upkeep struct {
 	cost.Free

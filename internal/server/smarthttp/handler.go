@@ -213,7 +213,7 @@ func (x *exchange) explain(err error) (status int, message string) {
 	if denial, ok := reply.RefusalOf(err); ok {
 		return denial.Status, denial.Reason
 	}
-	if errors.Is(err, cost.ErrBusy) {
+	if errors.Is(err, cost.ErrBusy) || (errors.Is(err, context.Canceled) && errors.Is(context.Cause(x.ctx), cost.ErrBusy)) {
 		return http.StatusServiceUnavailable, cost.ErrBusy.Error()
 	}
 	if x.ctx.Err() == nil {
