@@ -2,7 +2,7 @@
 // client from taking the server out. Nothing is classified as small or large. Each resource is
 // counted by itself, as it is used:
 //
-//	processors, calls to the bucket, revocations   are taken in turns     queue.go
+//	processors, calls to the bucket, revocations   are taken in turns     queue.go, triage.go
 //	new operations                                 wait, or are refused   entrance.go
 //	small pushes                                   begin on credit        credit.go, early.go
 //	memory, temporary files, sockets               are reserved           pool.go, expect.go

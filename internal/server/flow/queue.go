@@ -60,8 +60,9 @@ type share struct {
 	// children has those with waiting turns. A leaf has turns instead, by rank.
 	children []*account
 	turns    []*turn
-	// owed is time that the oldest request is due.
-	owed time.Duration
+	// owed is time that the oldest request is due, or those that the triage chooses.
+	owed   time.Duration
+	triage triage
 }
 
 // A turn is one use of a place.
@@ -141,7 +142,11 @@ func (q *queue) next(a *account) *turn {
 		return nil
 	}
 	if len(s.turns) > 0 {
-		return s.nextTurn()
+		t := s.nextTurn()
+		if t != nil && s.owed > 0 && s.triage.isOn() {
+			return s.triage.choose(q.kind, s.turns, t)
+		}
+		return t
 	}
 	var passed []*account
 	for len(passed) < len(s.children) {
@@ -186,6 +191,7 @@ func (q *queue) start(t *turn) {
 	leaf := &t.account.shares[q.kind]
 	if t.asOldest = leaf.owed > 0; t.asOldest {
 		leaf.owed -= slice // Any more is settled when the turn ends.
+		leaf.triage.turns++
 	}
 	if t.opens != nil {
 		t.opens.pace(t, time.Duration(q.places))
@@ -222,8 +228,10 @@ func (q *queue) leave(root *account, t *turn) {
 	t.ticket.used[q.kind] += took
 	if leaf := &t.account.shares[q.kind]; t.asOldest {
 		leaf.owed -= max(0, took-slice)
+	} else if leaf.waiting > 0 && t.isLong(q.kind) && leaf.triage.isOn() {
+		leaf.owed = min(chosenShare*slice, leaf.owed+chosenShare*took)
 	} else if leaf.waiting > 0 {
-		leaf.owed = min(slice, leaf.owed+took/(oldestShare-1))
+		leaf.owed = max(leaf.owed, min(slice, leaf.owed+took/(oldestShare-1)))
 	}
 	for a := t.account; a != nil; a = a.parent {
 		a.shares[q.kind].running -= t.width

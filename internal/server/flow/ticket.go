@@ -54,6 +54,8 @@ type Ticket struct {
 	cut, peer bool
 	// isPush says that it is a small push in progress, and isLargePush any other.
 	isPush, isLargePush bool
+	// isChosen says that a [triage] means to finish it.
+	isChosen bool
 	// expectedBytes is the least that it holds of small memory, beside connBytes.
 	expectedBytes int64
 	turn          *turn
@@ -195,6 +197,9 @@ func (t *Ticket) awaitTurnLocked(ctx context.Context, kind queueKind, width int,
 		timeout = time.After(maxWait)
 	}
 	if err := t.awaitLocked(ctx, next.granted, timeout, "time"); err != nil {
+		if t.ctx.Err() != nil {
+			next.account.shares[kind].triage.noteLeft(kind, next)
+		}
 		q.leave(t.c.root, next)
 		return nil, err
 	}
