@@ -235,8 +235,7 @@
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
-1. [An overload cuts off pushes that are already logged](bugs/open/overload-cuts-off-logged-pushes.md)
-1. [Under an overload of clones, few finish before their clients give up](bugs/open/overload-of-long-requests-finishes-few.md)
+1. [Under an overload of clones, few finish before their clients give up](bugs/open/overload-of-long-requests-finishes-few.md) (partly fixed)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
@@ -250,7 +249,6 @@
 1. [A clone waits a minute for a store that throttles every read](bugs/open/throttled-read-waits-a-minute.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
-1. [Many watched repositories fill the memory before any is folded](bugs/open/watched-repositories-refuse-pushes.md)
 
 #### Test
 
@@ -1000,6 +998,7 @@
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
 1. [Seven things misled an operator](bugs/fixed/operator-is-misled.md)
+1. [An overload cut off pushes that were already logged](bugs/fixed/overload-cuts-off-logged-pushes.md)
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/fixed/overload-slows-the-failover.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
@@ -1128,6 +1127,7 @@
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
 1. [An honest revert in a busy lock file stopped a queue](bugs/fixed/waiting-revert-stops-a-queue.md)
+1. [Many watched repositories filled the memory before any was folded](bugs/fixed/watched-repositories-refuse-pushes.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)
 1. [An event was never delivered if its commit woke no sender](bugs/fixed/webhook-not-woken.md)
 1. [One owner's silent receivers stopped everyone's webhooks, and a pause never reset](bugs/fixed/webhook-starvation.md)
