@@ -80,28 +80,34 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 		if err != nil {
 			return wal.Verdict{}, err
 		}
-		endSparing, err := cost.Spare(ctx)
-		if err != nil {
-			return wal.Verdict{}, err
-		}
-		checkBorrowed := p.borrowed.beside(base, e)
-		verdict, err := p.decide(ctx, proposal)
-		if err == nil && verdict.Code == wal.Accepted {
-			p.set.dater.owe(p, e)
-			phase.Of(ctx).Note(slog.Uint64("position", uint64(verdict.Position)))
-			err = checkBorrowed(ctx)
-		}
-		if err == nil && verdict.Code == wal.Accepted && e.Creates(base) && base.Log.Forked > 0 {
-			err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.
-		}
-		endSparing()
-		if err != nil {
-			return wal.Verdict{}, replica.Unknown(err)
-		}
-		if verdict.Code != wal.Void || stamps == maxStamps {
-			return verdict, nil
+		verdict, err := p.log(ctx, base, e, proposal)
+		if err != nil || verdict.Code != wal.Void || stamps == maxStamps {
+			return verdict, err
 		}
 	}
+}
+
+// log sends an entry once, unless its request has been cut off. From then on that is spared.
+func (p *Proposer) log(ctx context.Context, base *wal.State, e *wal.Entry, proposal wal.Proposal) (wal.Verdict, error) {
+	endSparing, err := cost.Spare(ctx)
+	if err != nil {
+		return wal.Verdict{}, err
+	}
+	defer endSparing()
+	checkBorrowed := p.borrowed.beside(base, e)
+	verdict, err := p.decide(ctx, proposal)
+	if err == nil && verdict.Code == wal.Accepted {
+		p.set.dater.owe(p, e)
+		phase.Of(ctx).Note(slog.Uint64("position", uint64(verdict.Position)))
+		err = checkBorrowed(ctx)
+	}
+	if err == nil && verdict.Code == wal.Accepted && e.Creates(base) && base.Log.Forked > 0 {
+		err = p.set.config.GuardFork(ctx, p.Repo()) // Until its own checkpoint, a cold start reads the tables of a fork that had the name.
+	}
+	if err != nil {
+		return wal.Verdict{}, replica.Unknown(err)
+	}
+	return verdict, nil
 }
 
 // check gives an entry its format, and refuses one that could only time out.
