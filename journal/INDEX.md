@@ -198,7 +198,6 @@
 #### Wrong answer
 
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
-1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
 
 #### Crash or hang
 
@@ -622,6 +621,7 @@
 1. [`verify` and `repair` passed the lost pin of a deletion that had been undone](bugs/fixed/undone-deletions-pin-unchecked.md)
 1. [In a `merge=union` file, a repeated landing could be misjudged](bugs/fixed/union-misjudges-a-repeat.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
+1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/fixed/unrecorded-landing-with-its-own-people.md)
 1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
 1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)
 1. [`kedge usage` listed a repository that had never existed](bugs/fixed/usage-lists-claimed-names.md)

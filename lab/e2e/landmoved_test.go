@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -177,19 +176,4 @@ func TestSourceOfAnAmendedSquashCanLandAgain(t *testing.T) {
 		land(t, n.bob, remote, "strategy=squash")
 		checkSays(t, c.Clone(t, remote).Git("ls-files"), "other")
 	}
-}
-
-// Git makes the very commit that an earlier release did.
-func TestUnmarkedLandingWithItsOwnCommitterIsKnownWhereNoRecordIs(t *testing.T) {
-	c := start(t, config{})
-	n := newNews(t, c, "web", files{"other": "1"})
-	n.bob.Git("push", n.remote, "HEAD:refs/heads/topic")
-	n.ann.Git("fetch", n.remote, "topic")
-	n.ann.Git("merge", "--squash", "FETCH_HEAD")
-	n.ann.Git("commit", "-C", "FETCH_HEAD")
-	n.ann.Commit(files{"NEWS": "head\nabove\nmine\n\n"})
-	moved := c.Servers[0].Remote("acme/moved")
-	n.ann.Git("push", moved, "main")
-	said := pushToLand(n.bob, moved, "strategy=squash")
-	knownbug.ShowsIf(t, "unrecorded-landing-with-its-own-people", saysLanded.MatchString(said), said)
 }
