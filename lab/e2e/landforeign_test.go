@@ -80,3 +80,35 @@ func TestPickedChangeLandsUnlessThePickIsFromBeforeAMove(t *testing.T) {
 	land(t, n.bob, c.Servers[0].Remote("ann/web"), "strategy=squash")
 	land(t, n.bob, n.remote, "strategy=squash")
 }
+
+func TestChangeThatItsCommitsDoNotTellOfIsRefusedAfterAMove(t *testing.T) {
+	c := start(t, config{})
+	remote, moved := c.Servers[0].Remote("acme/web"), c.Servers[0].Remote("acme/moved")
+	r := seed(t, c, remote, files{"f": "1"})
+	branch := func(name, from string, commits int) {
+		r.Git("checkout", "-q", "-b", name, from)
+		for n := range commits {
+			r.Commit(files{fmt.Sprint(name, "-", n): "1"})
+		}
+	}
+	branch("one", "main", 1)
+	branch("two", "main", 2)
+	branch("newer", "main", 1)
+	r.Git("push", remote, "newer:main")
+	for _, name := range []string{"one", "two"} {
+		branch("merged-"+name, "newer", 1)
+		r.Git("merge", "-q", "--no-edit", name)
+		r.Git("push", "-o", "strategy=squash", remote, name+":refs/for/main")
+	}
+	for n := range 10 { // More with one author and second than a line remembers.
+		branch(fmt.Sprint("same", n), "main", 1)
+		land(t, r, remote, "strategy=squash", fmt.Sprint("message=Task ", n))
+	}
+	r.Git("checkout", "-q", "main")
+	r.Git("pull", "-q", "--ff-only", remote, "main")
+	r.Git("revert", "--no-edit", "newer..main")
+	r.Git("push", moved, "main")
+	for _, source := range []string{"merged-one", "merged-two", "same0"} {
+		r.Fails("already landed", "push", moved, source+":refs/for/main")
+	}
+}

@@ -66,8 +66,12 @@ func (k *stack) lostCopyBy(d *draft, p parting, c commitAt) (git.ID, error) {
 	_, body, errBody := d.Read(c.id)
 	recorded, errRow := k.recordedAs(k.snapshot.State, c.id)
 	parent, err := d.commit(c.Parents[0])
-	if err := errors.Join(errBody, errRow, err); err != nil || slices.Contains(recorded, c.id) || len(marksIn(body)) > 0 {
+	if err := errors.Join(errBody, errRow, err); err != nil || slices.Contains(recorded, c.id) {
 		return git.ID{}, err
+	}
+	marks := marksIn(body)
+	if len(marks) > 0 && !slices.ContainsFunc(p.own, func(own commitAt) bool { return slices.Contains(marks, markOf(own.id)) }) {
+		return git.ID{}, nil // It says whose copy it is.
 	}
 	base, err := k.base(d, p.bases)
 	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal && !errors.Is(err, errTooLarge) {

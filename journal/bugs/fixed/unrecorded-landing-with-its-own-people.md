@@ -9,8 +9,9 @@
 - **Cost:** 13 bytes and 17 for each mark, in those commits alone. A squash or a rebase of one commit with the default people is as it was. No storage request.
 - **What that left:** The landings that earlier releases made. Their commits are byte for byte what `git merge --squash` or `git cherry-pick` can make, and a change that someone has only picked and reverted must still land. So no rule on commits can be right for both.
 - **Second fix:** Where the two cannot be told apart, neither lands. From level 10 the state bounds the *foreign* history: what came with the default branch's first push, a mirror or a restore, or before level 10. The bound is a commit for the default branch, and a date for the others. Forks and undeletes keep it.
-  A source is refused if a foreign commit with no row and no mark has made the changes of one of its commits, and landing it would make them again. The refusal says to cherry-pick it. A pick that was pushed since the move stops nothing, as before.
+  A source is refused if a foreign commit with no row, and no mark of another source, has made the changes of one of its commits, and landing it would make them again. The refusal says to cherry-pick it. A pick that was pushed since the move stops nothing, as before.
+  That also closes two finds of an independent check. In `moved-repository-forgets-the-ninth-squash.sh`, over eight copies shared an author and a second. In `moved-repository-relands-a-merged-in-change.sh`, the source had merged the landed one from an older base.
 - **Not chosen:** To carry level 9's rows in exports and mirrors. That takes a file, a route and an entry. It would do nothing for level 8, for a move that has been made, through another host, or from a server that lacks the route.
 - **What it costs:** A change that was picked and reverted before the move must be picked anew. A source that is older than the move reads the commits between, and the trees of those that are foreign. Beyond 64 MiB it is refused, with the advice to rebase. Other sources read nothing more. The state has an id and a date more.
 - **Limits:** An earlier commit of an old squash is not known if a later one of it rewrote the same lines; that mostly conflicts. Nor is a landing whose request gave its committer a date before its source's.
-- **Test:** `TestEveryKindOfLandingIsKnownWhereNoRecordIs`, `TestSquashOfManyCommitsIsKnownWhereNoRecordIs`, `TestMarkOnAnotherChangeStopsNoLanding` and `TestPickedChangeLandsUnlessThePickIsFromBeforeAMove` in `lab/e2e`. `TestLandingOfAnEarlierReleaseIsNotRepeatedAfterAMove` there has 81d06a91 make the landings.
+- **Test:** `TestEveryKindOfLandingIsKnownWhereNoRecordIs`, `TestSquashOfManyCommitsIsKnownWhereNoRecordIs`, `TestMarkOnAnotherChangeStopsNoLanding`, `TestChangeThatItsCommitsDoNotTellOfIsRefusedAfterAMove` and `TestPickedChangeLandsUnlessThePickIsFromBeforeAMove` in `lab/e2e`. `TestLandingOfAnEarlierReleaseIsNotRepeatedAfterAMove` there has 81d06a91 make the landings.
