@@ -86,6 +86,7 @@
 
 #### Around Git
 
+1. [The seeded test of landings fails on the release](measurements/drawn-landings-on-the-release.md)
 1. [What the mirror's fixes cost in lag](measurements/mirror-lag.md)
 
 #### Checking
@@ -307,6 +308,7 @@
 1. [An import left out a source's `refs/kedge/import` without a word](bugs/fixed/import-drops-its-own-ref.md)
 1. [An import said that it had succeeded, and lacked data](bugs/fixed/import-leaves-data-out.md)
 1. [A warm or restarted server built on what the bucket no longer had](bugs/fixed/index-ahead-of-files.md)
+1. [A collection that was cut off hid an LFS object to which an acknowledged push pointed](bugs/fixed/interrupted-gc-hides-a-live-lfs-object.md)
 1. [An interrupted restore advised a repeat, and did not say that it had been made](bugs/fixed/interrupted-restore-says-run-it-again.md)
 1. [Two restores in a row could leave the log without a record that the index had kept](bugs/fixed/kept-record-and-two-restores.md)
 1. [A commit with a key and a position overwrote a newer file](bugs/fixed/keyed-commit-ignores-since.md)
@@ -420,6 +422,7 @@
 
 1. [A limit that was set with `--bucket` did not bind](bugs/fixed/abandoned-count-leaves-limit-unbound.md)
 1. [A push whose upload had been swept was refused as "repository not found"](bugs/fixed/abandoned-entry-after-a-deletion.md)
+1. [An administrator's git lfs push of a withheld object did nothing](bugs/fixed/admins-lfs-push-of-a-withheld-object-stores-nothing.md)
 1. [Below level 8, an alias was refused because "size limits changed"](bugs/fixed/alias-is-refused-for-size-limits.md)
 1. [Another pack's index made a lookup find an object that was not there](bugs/fixed/another-index-invents-an-object.md)
 1. [A clone that had begun still broke in three ways](bugs/fixed/answer-gaps.md)
@@ -738,6 +741,7 @@
 1. [A lifetime in quotes made a token that lasted for centuries](bugs/fixed/quoted-lifetime-lasts-centuries.md)
 1. [A slow reader could keep a secret from being purged](bugs/fixed/reader-delays-purge.md)
 1. [A rebuilt table of LFS objects shows an upload to which another subject had pointed](bugs/fixed/rebuilt-lfs-table-confirms-an-upload.md)
+1. [An administrator's refused push showed a withheld LFS object to all readers](bugs/fixed/refused-push-publishes-a-withheld-lfs-object.md)
 1. [A token whose key had been removed went on working in the requests that it held open](bugs/fixed/removed-key-keeps-working.md)
 1. [A sweep deleted a stop of LFS uploads that had just been renewed](bugs/fixed/renewed-stop-swept.md)
 1. [A second purge exited 0 where the first had warned](bugs/fixed/repeated-purge-drops-its-warning.md)
@@ -925,6 +929,7 @@
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
 1. [On a full store, `gc --bucket` took 12 s to fail](bugs/fixed/gc-fails-slowly-on-a-full-store.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
+1. [A collection withheld a new upload of a dropped value's LFS object](bugs/fixed/gc-hides-an-lfs-upload-before-its-push.md)
 1. [A gc could make a file impossible to collect or purge](bugs/fixed/gc-makes-a-file-unpurgeable.md)
 1. [`kedge repo gc` wrote no notes for the LFS objects of a repository that was undeleted](bugs/fixed/gc-notes-only-the-living.md)
 1. [The Go client could not send a bundle](bugs/fixed/go-client-cannot-restore.md)

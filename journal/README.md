@@ -160,6 +160,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [Repacks get an allowance](decisions/repack-allowance.md)
 1. [A repack has a budget, and beyond it only copies](decisions/repack-budget.md)
 1. [A repair, a rescue and `verify` say "done" only with proof](decisions/repairs-need-proof.md)
+1. [A withheld LFS object goes through stages, and no change ends its mark](decisions/stages-of-a-withheld-object.md)
 1. [Age is counted in ticks of one counter](decisions/ticks.md)
 1. [Temporary files are checked, or the work is done twice](decisions/untrusted-scratch.md)
 1. [Upkeep as one queue of jobs](decisions/upkeep-queue.md)

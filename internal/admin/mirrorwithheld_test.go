@@ -336,3 +336,54 @@ func TestForkFromBeforeACollectionLacksTheLFSObjectOfADroppedValue(t *testing.T)
 		})
 	}
 }
+
+func TestOnlyAnAcceptedChangeBringsAWithheldLFSObjectBack(t *testing.T) {
+	w, work := forgetful(t)
+	s, writer := w.c.Servers[0], w.c.Mint(auth.Grant{Subject: "bob", Repos: []string{"*"}, Access: auth.Write})
+	dropped := map[string]string{}
+	for _, name := range []string{"refused", "offered"} {
+		work.Git("checkout", "-b", name, "main")
+		dropped[name] = work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "a.txt": lfsPointer(name), lfsFile(".git/lfs", name): name}).String()
+	}
+	work.Git("checkout", "main")
+	w.run("mirror", "acme/web", work.Dir)
+	work.Git("branch", "-D", "refused", "offered")
+	w.run("mirror", "acme/web", work.Dir, "--finish")
+	w.collect("acme/web")
+	w.run("repo", "gc", "acme/web")
+	w.run("repo", "set", "acme/web", `protections=[{"pattern": "release/*", "writers": ["bot"]}]`)
+	check := func(when, content string, want int) {
+		t.Helper()
+		if status, _ := s.Do(http.MethodGet, "/acme/web.git/info/lfs/objects/"+oidOf(content), writer, nil); status != want {
+			t.Errorf("%s, a reader gets %d; want %d", when, status, want)
+		}
+	}
+	commit := func(content, path string) int {
+		body := fmt.Sprintf(`{"branch": "main", "message": "m", "files": [{"path": ".gitattributes", "content": "*.bin filter=lfs"}, {"path": %q, "content": %q}]}`,
+			path, lfsPointer(content))
+		status, _ := s.Do(http.MethodPost, "/api/v1/repos/acme/web/commits", writer, strings.NewReader(body))
+		return status
+	}
+
+	if status := commit("offered", "a.bin"); status != http.StatusUnprocessableEntity {
+		t.Fatalf("a writer's pointer gets %d", status)
+	}
+	body := fmt.Sprintf(`{"operation": "upload", "objects": [{"oid": %q, "size": 7}]}`, oidOf("offered"))
+	s.Do(http.MethodPost, "/acme/web.git/info/lfs/objects/batch", w.c.Token, strings.NewReader(body), "Content-Type", "application/vnd.git-lfs+json")
+	check("after an administrator's batch", "offered", http.StatusNotFound)
+	if status := commit("offered", "a.bin"); status != http.StatusCreated {
+		t.Errorf("once an administrator has offered the object, a writer's pointer gets %d", status)
+	}
+	check("after that pointer", "offered", http.StatusOK)
+
+	push := func(branch string) []string {
+		return []string{"push", "--no-verify", w.url("acme/web"), dropped["refused"] + ":refs/heads/" + branch}
+	}
+	work.Fails("protected", push("release/art")...)
+	check("after a refused push", "refused", http.StatusNotFound)
+	w.run("repo", "gc", "acme/web")
+	commit("refused", "planted.txt")
+	work.Fails("protected", push("release/art")...)
+	check("after a collection, a pointer alone and another refused push", "refused", http.StatusNotFound)
+	check("after that collection", "offered", http.StatusOK)
+}

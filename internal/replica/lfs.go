@@ -23,6 +23,9 @@ type LFSReader struct {
 	SeesDeleted bool
 	// SeesWithheld also finds what only the dropped values of this repository point to.
 	SeesWithheld bool
+	// Points says that it is about to bring pointers. It finds what an administrator has offered. If it SeesWithheld, it
+	// finds only what such a pointer would show for the first time, so that a change which is refused shows nothing.
+	Points bool
 	// Uploads says that it has the content. So no pack is searched for an odd pointer to another's private object.
 	Uploads bool
 }
@@ -61,31 +64,43 @@ func (s *Snapshot) findLFS(
 ) (map[string]wal.LFSKey, error) {
 	set := s.replica.set
 	isOthers := func(key wal.LFSKey) bool { return key.IsPrivate() && key.Private.Uploader != r.By }
-	isWithheld := func(key wal.LFSKey) bool {
-		return key.WithheldAt != 0 && (!r.SeesWithheld || key.WithheldAt != s.ForkDepth())
+	needsPointer := func(key wal.LFSKey) bool {
+		if key.Withheld.Stage == wal.Shown {
+			return isOthers(key)
+		}
+		return key.Withheld.Depth != s.ForkDepth() || (!r.SeesWithheld && (!r.Points || key.Withheld.Stage != wal.Offered))
 	}
-	isHidden := func(key wal.LFSKey) bool { return isWithheld(key) || (isOthers(key) && key.Private.Unconfirmed) }
+	isHidden := func(key wal.LFSKey) bool {
+		return (key.Withheld.Stage == wal.Hidden && needsPointer(key)) || (isOthers(key) && key.Private.Unconfirmed)
+	}
 	found, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, oids, isHidden)
 	if err != nil {
 		return nil, err
 	}
 	objects := sync.OnceValue(func() *pack.Set { return stored(ctx) })
-	var unseen []string
+	var unseen, returning []string
 	for oid, key := range found {
-		if !isOthers(key) || key.WithheldAt != 0 { // The withheld pack has its pointer.
+		returns := r.Points && key.Withheld.Stage == wal.Hidden
+		if !needsPointer(key) && !returns {
 			continue
 		}
-		if _, pointed, err := objects().Find(git.LFSPointerID(s.ObjectHash, oid, key.Private.Size)); err != nil {
+		_, pointed, err := objects().Find(git.LFSPointerID(s.ObjectHash, oid, max(key.Private.Size, key.Withheld.Size)))
+		switch {
+		case err != nil:
 			return nil, err
-		} else if !pointed {
+		case returns && pointed:
+			delete(found, oid)
+		case returns:
+			returning = append(returning, oid)
+		case !pointed:
 			unseen = append(unseen, oid)
 		}
 	}
-	if len(unseen) == 0 {
-		return found, nil
+	if err := dropOddlyPointed(found, returning, objects); err != nil || len(unseen) == 0 {
+		return found, err
 	}
 	earlier, err := catalog.FindThrough(ctx, set.config.Bucket, set.readLFSTable, lineage, unseen, func(key wal.LFSKey) bool {
-		return isOthers(key) || isWithheld(key)
+		return needsPointer(key) || isHidden(key)
 	})
 	unseen = slices.DeleteFunc(unseen, func(oid string) bool { return earlier[oid].OID != "" })
 	if err == nil && len(unseen) > 0 && !r.Uploads {
@@ -99,6 +114,20 @@ func (s *Snapshot) findLFS(
 	}
 	maps.Copy(found, earlier)
 	return found, nil
+}
+
+// dropOddlyPointed removes those of some objects to which an odd pointer points.
+func dropOddlyPointed(found map[string]wal.LFSKey, oids []string, objects func() *pack.Set) error {
+	if len(oids) == 0 {
+		return nil
+	}
+	unpointed, err := objects().WithoutOddPointer(oids)
+	for _, oid := range oids {
+		if !slices.Contains(unpointed, oid) {
+			delete(found, oid)
+		}
+	}
+	return err
 }
 
 // readLFSTable keeps a part of a table for a while, since each download of a batch looks in it again.

@@ -20,18 +20,48 @@ const (
 	maxPusherEvents = 100_000
 )
 
-// ConfirmLFS returns the entries that confirm a subject's uploads of some objects: see [wal.PrivateLFS]. They also bring back those that are withheld, if it sees them.
-func (s *Snapshot) ConfirmLFS(ctx context.Context, by LFSReader, oids []string) (entries []wal.Entry, _ error) {
-	by.Uploads = true
+// ConfirmLFS returns the entries that confirm a subject's uploads of some objects: see [wal.PrivateLFS]. They also offer those that are withheld, if it sees them.
+func (s *Snapshot) ConfirmLFS(ctx context.Context, by LFSReader, oids []string) ([]wal.Entry, error) {
+	by.Uploads, by.Points = true, true
 	found, err := s.FindLFS(ctx, by, oids)
 	if err != nil {
 		return nil, err
 	}
 	var keys []wal.LFSKey
 	for _, key := range found {
-		if key != key.Confirmed() {
-			keys = append(keys, key.Confirmed())
+		next := key
+		next.Private.Unconfirmed = false
+		if by.SeesWithheld {
+			next = s.offered(next)
 		}
+		if next != key {
+			keys = append(keys, next)
+		}
+	}
+	return s.nameAgain(ctx, keys)
+}
+
+// OfferLFS returns the entries that offer those of some keys which are withheld: see [wal.Offered].
+func (s *Snapshot) OfferLFS(ctx context.Context, found map[string]wal.LFSKey) ([]wal.Entry, error) {
+	var keys []wal.LFSKey
+	for _, key := range found {
+		if next := s.offered(key); next != key {
+			keys = append(keys, next)
+		}
+	}
+	return s.nameAgain(ctx, keys)
+}
+
+func (s *Snapshot) offered(key wal.LFSKey) wal.LFSKey {
+	if key.Withheld.Depth == s.ForkDepth() {
+		key.Withheld.Stage = wal.Offered
+	}
+	return key
+}
+
+func (s *Snapshot) nameAgain(ctx context.Context, keys []wal.LFSKey) (entries []wal.Entry, _ error) {
+	if len(keys) == 0 {
+		return nil, nil
 	}
 	// An inherited key may be replaced by a copy meanwhile, which only a table's entry notices.
 	isInherited := func(key wal.LFSKey) bool { return key.Incarnation != s.NewLFSKey("").Incarnation }

@@ -24,8 +24,8 @@ type LFSKey struct {
 	Note bool
 	// Private is set for an upload to a reused name. See lfsprivate.go.
 	Private PrivateLFS
-	// WithheldAt, unless zero, keeps the object for the administrators at that depth. Only the catalog has it. See withheld.go.
-	WithheldAt ForkDepth
+	// Withheld, unless zero, keeps the object from readers. Only the catalog has it. See withheld.go.
+	Withheld LFSMark
 }
 
 const lfsDamagedSuffix = ".damaged"
@@ -94,9 +94,9 @@ type storedPrivateLFSKey struct {
 	Key      storedLFSKey `cbor:"1,keyasint"`
 	Uploader Uploader     `cbor:"2,keyasint"`
 	Size     int64        `cbor:"3,keyasint"`
-	// Unconfirmed and WithheldAt are set from format 10.
-	Unconfirmed bool      `cbor:"4,keyasint,omitempty"`
-	WithheldAt  ForkDepth `cbor:"5,keyasint,omitempty"`
+	// Unconfirmed and Withheld are set from format 10.
+	Unconfirmed bool    `cbor:"4,keyasint,omitempty"`
+	Withheld    LFSMark `cbor:"6,keyasint,omitzero"`
 }
 
 // MarshalCBOR implements [cbor.Marshaler].
@@ -106,8 +106,8 @@ func (k LFSKey) MarshalCBOR() ([]byte, error) {
 	}
 	oid := [sha256.Size]byte(must(hex.DecodeString(k.OID)))
 	key := storedLFSKey{OID: oid, Repo: k.Repo, Born: k.Born, Stamp: k.Stamp, Format4: k.Format4}
-	if k.IsPrivate() || k.WithheldAt != 0 {
-		return encoding.Marshal(storedPrivateLFSKey{key, k.Private.Uploader, k.Private.Size, k.Private.Unconfirmed, k.WithheldAt})
+	if k.IsPrivate() || k.Withheld.Stage != Shown {
+		return encoding.Marshal(storedPrivateLFSKey{key, k.Private.Uploader, k.Private.Size, k.Private.Unconfirmed, k.Withheld})
 	}
 	return encoding.Marshal(key)
 }
@@ -123,6 +123,6 @@ func (k *LFSKey) UnmarshalCBOR(data []byte) error {
 	err := decoding.Unmarshal(data, into)
 	s := stored.Key
 	*k = LFSKey{Incarnation: Incarnation{Repo: s.Repo, Born: s.Born}, OID: hex.EncodeToString(s.OID[:]), Stamp: s.Stamp, Format4: s.Format4}
-	k.Private, k.WithheldAt = PrivateLFS{stored.Uploader, stored.Size, stored.Unconfirmed}, stored.WithheldAt
+	k.Private, k.Withheld = PrivateLFS{stored.Uploader, stored.Size, stored.Unconfirmed}, stored.Withheld
 	return err
 }

@@ -28,7 +28,7 @@ type PrivateLFS struct {
 
 // Confirmed returns the key as its text has it.
 func (k LFSKey) Confirmed() LFSKey {
-	k.Private.Unconfirmed, k.WithheldAt = false, 0
+	k.Private.Unconfirmed, k.Withheld = false, LFSMark{}
 	return k
 }
 

@@ -48,8 +48,32 @@ func (s *State) listWithheld() (had bool) {
 	return had
 }
 
-// An LFS object to which only that pack points is withheld too, by a mark on its key in the catalog. A fork takes the catalog, and must
-// not show the object to its own administrators. So the mark is the depth of the repository that made it, which an undelete keeps.
+// An LFSMark on its key withholds an LFS object to which only that pack points. Each stage is right by itself, so the work may stop
+// at any, and a fork may take any. No change ends a mark: until the key is Hidden, readers go by whether the list has its pointer.
+type LFSMark struct {
+	Stage LFSStage `cbor:"1,keyasint"`
+	// Depth is that of the repository whose administrators may read it. An undelete keeps that, and a fork's is greater.
+	Depth ForkDepth `cbor:"2,keyasint"`
+	// Size is the object's, and gives the id of its pointer.
+	Size int64 `cbor:"3,keyasint,omitempty"`
+	// Generation is that in which it began Closing.
+	Generation Generation `cbor:"4,keyasint,omitempty"`
+}
+
+// An LFSStage says how far an object is withheld. A collection takes a key that has no pointer to Closing and then to Hidden, and any other to Shown.
+type LFSStage uint8
+
+// The stages are stored, so their values are fixed.
+const (
+	// Shown is that of the zero mark.
+	Shown LFSStage = iota
+	// Closing passes no check of a new pointer. But a change that was checked earlier may bring one, until the generation has closed.
+	Closing
+	// Hidden is shown by no pointer, since anyone can write one.
+	Hidden
+	// Offered passes that check again, since an administrator is about to bring it back.
+	Offered
+)
 
 // A ForkDepth is 1 for a repository that is no fork, and otherwise one more than its parent's.
 type ForkDepth uint32

@@ -166,7 +166,7 @@ func (j *Job) CopyUnpinnedLFS(ctx context.Context, lineage []wal.Ancestor, s *wa
 	for i := 0; i < len(objects) && err == nil; i++ {
 		if object := objects[i]; !object.Lost && slices.Contains(unpinned, object.LFSPrefix()) {
 			keys[i] = unstampedLFSKey(s, object.OID)
-			keys[i].Private, keys[i].WithheldAt = object.Private, object.WithheldAt
+			keys[i].Private, keys[i].Withheld = object.Private, object.Withheld
 			// A hidden key is told by its folder and its stamp, which a copy cannot keep.
 			if by, format := lineage[0].LFS.OnlyReaderOf(object.LFSKey), j.Replica.Format(); by != (wal.Uploader{}) && format >= wal.Format9 {
 				keys[i].Private = wal.PrivateLFS{Uploader: by, Size: object.Size, Unconfirmed: format >= wal.Format10}

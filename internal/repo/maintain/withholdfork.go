@@ -68,7 +68,7 @@ func (c collector) addDroppedBy(ctx context.Context, ancestor wal.Incarnation, o
 			return err
 		}
 		for _, key := range keys {
-			if key.WithheldAt != 0 {
+			if key.Withheld.Stage == wal.Hidden {
 				oids[key.OID] = true
 			}
 		}

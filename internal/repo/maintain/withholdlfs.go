@@ -1,9 +1,8 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"maps"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
@@ -14,7 +13,7 @@ import (
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
-// An LFS object is withheld once a collection has left its pointers only in the withheld pack. See [wal.LFSKey.WithheldAt].
+// An LFS object is withheld once a collection has left its pointers only in the withheld pack. See [wal.LFSMark].
 
 type pointerRule = func(blob git.ID, oid string, size int64) bool
 
@@ -45,56 +44,119 @@ func oddlyWithheld(keeps pointerRule, withheld []*pack.File) pointerRule {
 	}
 }
 
-// withholdLFS marks those objects, and a fork's that only an ancestor's dropped values had. The latter are not even for its administrators.
-func (c collector) withholdLFS(ctx context.Context) (err error) {
-	// The collection has read the log since it withheld anything, so most repositories are spared a read.
-	if _, seen := c.Replica.Latest(); seen == nil || seen.Withheld != nil {
-		err = c.markUnlisted(ctx, 0, c.pointedByWithheld)
+// withholdLFS takes the keys of those objects through their stages, and a fork's that only an ancestor's dropped values had.
+// It goes on with any key that an earlier collection, or a parent's, has left between two stages.
+func (c collector) withholdLFS(ctx context.Context) error {
+	// The collection has read the log, so most repositories are spared a read.
+	if _, seen := c.Replica.Latest(); c.Replica.Format() < wal.Format10 || (seen != nil && !mayWithholdLFS(seen)) {
+		return nil
 	}
-	if len(c.inherited) == 0 {
-		return err
-	}
-	inherited := func(context.Context, *replica.Snapshot) (map[string]bool, error) { return c.inherited, nil }
-	return errors.Join(err, c.markUnlisted(ctx, 1, inherited))
-}
-
-// markUnlisted marks, for the repository that is some forks above this one, those suspects to which the list has no pointer.
-// A push that was checked before that may bring one. So it then closes the generation, which has any later push checked
-// again, and takes the mark from what the earlier ones have pointed to.
-func (c collector) markUnlisted(ctx context.Context, above wal.ForkDepth, suspects func(context.Context, *replica.Snapshot) (map[string]bool, error)) error {
-	marked := map[string]bool{}
+	var closing *wal.State
 	err := c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		if !hasLFS(snap.LFS) {
+		closing = nil
+		if snap.Life != wal.Alive || !hasLFS(snap.LFS) {
 			return nil
 		}
-		oids, err := suspects(ctx, snap)
-		if err == nil {
-			oids, err = c.unmarkedOf(ctx, snap, oids)
-		}
-		if err == nil {
-			err = c.strikeListed(ctx, snap, oids)
-		}
+		depthFor, err := c.suspects(ctx, snap)
 		if err != nil {
 			return err
 		}
-		maps.Copy(marked, oids) // An attempt that fails may have been logged.
-		return c.markLFS(ctx, snap, oids, 0, snap.ForkDepth()-above)
+		return c.advanceLFS(ctx, snap, func(key wal.LFSKey) wal.LFSMark {
+			if depth := cmp.Or(key.Withheld.Depth, depthFor(key)); depth != 0 && key.Withheld.Stage != wal.Hidden {
+				return wal.LFSMark{Stage: wal.Closing, Depth: depth, Size: key.Withheld.Size, Generation: snap.Generation}
+			}
+			return wal.LFSMark{}
+		}, func() { closing = snap.State })
 	})
-	if len(marked) == 0 {
+	if err != nil || closing == nil {
 		return err
 	}
+	// Any push that is logged after this is checked again.
 	if err := c.LogEntry(ctx, jobs.TaskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{}} }); err != nil {
 		return err
 	}
-	errBack := c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		unlisted, listed := maps.Clone(marked), maps.Clone(marked)
-		if err := c.strikeListed(ctx, snap, unlisted); err != nil || snap.Life != wal.Alive {
-			return err
+	return c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive || snap.Born != closing.Born {
+			return nil
 		}
-		maps.DeleteFunc(listed, func(oid string, _ bool) bool { return unlisted[oid] })
-		return c.markLFS(ctx, snap, listed, snap.ForkDepth()-above, 0)
+		return c.advanceLFS(ctx, snap, func(key wal.LFSKey) wal.LFSMark {
+			if mark := key.Withheld; mark.Stage == wal.Closing && mark.Generation == closing.Generation {
+				return wal.LFSMark{Stage: wal.Hidden, Depth: mark.Depth, Size: mark.Size}
+			}
+			return wal.LFSMark{}
+		}, func() {})
 	})
-	return errors.Join(err, errBack)
+}
+
+func mayWithholdLFS(s *wal.State) bool {
+	return hasLFS(s.LFS) && (s.Dropped.From != 0 || len(toAsk(s)) > 0)
+}
+
+// suspects returns what gives the depth at which a key is to be withheld, or zero. An upload that came after the values were dropped is not theirs.
+func (c collector) suspects(ctx context.Context, snap *replica.Snapshot) (func(wal.LFSKey) wal.ForkDepth, error) {
+	pointed, err := c.pointedByWithheld(ctx, snap)
+	if err != nil {
+		return nil, err
+	}
+	var lastDrop wal.Position
+	for value, err := range snap.DroppedValues(wal.DroppedValue{}) {
+		if err != nil {
+			return nil, err
+		}
+		lastDrop = max(lastDrop, value.Position)
+	}
+	late := min(lastDrop, c.horizon(snap.State)+1)
+	return func(key wal.LFSKey) wal.ForkDepth {
+		isUpload := key.Repo == snap.Repo && key.Born >= snap.OldestLFSFolder() && key.Stamp > 0
+		switch {
+		case pointed[key.OID] && (!isUpload || key.Stamp < late):
+			return snap.ForkDepth()
+		case c.inherited[key.OID] && !isUpload:
+			return snap.ForkDepth() - 1
+		}
+		return 0
+	}, nil
+}
+
+// advanceLFS looks at each key for which next has a mark. It gives that to those with no pointer in the list, if any, after calling marking. The others are shown.
+func (c collector) advanceLFS(ctx context.Context, snap *replica.Snapshot, next func(wal.LFSKey) wal.LFSMark, marking func()) error {
+	keys, err := c.LFSKeys(ctx, snap.Lineage())
+	chosen := slices.DeleteFunc(slices.Clone(keys), func(key wal.LFSKey) bool { return next(key).Stage == wal.Shown })
+	if err != nil || len(chosen) == 0 {
+		return err
+	}
+	unpointed := map[string]bool{}
+	for _, key := range chosen {
+		unpointed[key.OID] = true
+	}
+	if err := c.EachLFSPointer(ctx, snap, snap.Incarnation(), func(oid string) { delete(unpointed, oid) }); err != nil {
+		return err
+	}
+	unsized := slices.DeleteFunc(chosen, func(key wal.LFSKey) bool { return !unpointed[key.OID] || key.Withheld.Stage != wal.Shown })
+	objects, err := jobs.StatLFS(ctx, c.Bucket, unsized)
+	if err != nil {
+		return err
+	}
+	sizes := map[wal.LFSKey]int64{}
+	for _, o := range objects {
+		sizes[o.LFSKey] = o.Size
+	}
+	advanced := slices.Clone(keys)
+	for i, key := range keys {
+		switch mark := next(key); {
+		case mark.Stage == wal.Shown:
+		case unpointed[key.OID]:
+			mark.Size = cmp.Or(mark.Size, sizes[key])
+			advanced[i].Withheld = mark
+			marking()
+		default:
+			advanced[i].Withheld = wal.LFSMark{}
+		}
+	}
+	if slices.Equal(advanced, keys) {
+		return nil
+	}
+	return c.ReplaceLFS(ctx, snap.State, advanced)
 }
 
 // pointedByWithheld returns the objects to which the withheld pack points.
@@ -107,44 +169,4 @@ func (c collector) pointedByWithheld(ctx context.Context, snap *replica.Snapshot
 		return nil, err
 	}
 	return pointed, jobs.EachLFSPointerIn(ctx, c.NewSource([]*pack.File{file}), file, func(oid string) { pointed[oid] = true })
-}
-
-// unmarkedOf returns those of some objects which have a key with no mark.
-func (c collector) unmarkedOf(ctx context.Context, snap *replica.Snapshot, suspects map[string]bool) (map[string]bool, error) {
-	oids := map[string]bool{}
-	if len(suspects) == 0 {
-		return oids, nil
-	}
-	keys, err := c.LFSKeys(ctx, snap.Lineage())
-	for _, key := range keys {
-		if suspects[key.OID] && key.WithheldAt == 0 {
-			oids[key.OID] = true
-		}
-	}
-	return oids, err
-}
-
-// strikeListed removes the objects to which a pack of the list points.
-func (c collector) strikeListed(ctx context.Context, snap *replica.Snapshot, oids map[string]bool) error {
-	if len(oids) == 0 {
-		return nil
-	}
-	return c.EachLFSPointer(ctx, snap, snap.Incarnation(), func(oid string) { delete(oids, oid) })
-}
-
-// markLFS changes one mark to another, on the keys of some objects.
-func (c collector) markLFS(ctx context.Context, snap *replica.Snapshot, oids map[string]bool, from, to wal.ForkDepth) error {
-	if len(oids) == 0 {
-		return nil
-	}
-	keys, err := c.LFSKeys(ctx, snap.Lineage())
-	if err != nil {
-		return err
-	}
-	for i, key := range keys {
-		if oids[key.OID] && key.WithheldAt == from {
-			keys[i].WithheldAt = to
-		}
-	}
-	return c.ReplaceLFS(ctx, snap.State, keys)
 }

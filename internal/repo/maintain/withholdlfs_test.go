@@ -43,10 +43,7 @@ func TestPushWhileAnLFSObjectIsBeingWithheldKeepsIt(t *testing.T) {
 		inWorld(t, func(w *world) {
 			s := w.start()
 			_, dropped := s.dropLFS()
-			writesTable := func(call buckettest.Call) bool {
-				return isWrite(call) && strings.HasSuffix(call.Key, string(wal.KindLFSTable))
-			}
-			reached := s.pauseAt(0, writesTable, func() {
+			reached := s.pauseAt(0, writesLFSTable, func() {
 				if pushes {
 					w.start().push("back", git.ID{}, dropped)
 				}
@@ -57,6 +54,57 @@ func TestPushWhileAnLFSObjectIsBeingWithheldKeepsIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func writesLFSTable(call buckettest.Call) bool {
+	return isWrite(call) && strings.HasSuffix(call.Key, string(wal.KindLFSTable))
+}
+
+// What holds between the two tables is what a crash would leave.
+func TestPushedLFSObjectIsShownAtEveryStageOfWithholding(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			_, dropped := s.dropLFS()
+			var fork *server
+			s.pauseAt(0, writesLFSTable, func() {
+				other := w.start()
+				if pushes {
+					other.push("back", git.ID{}, dropped)
+				}
+				s.pauseAt(0, writesLFSTable, func() {
+					if fork = other.fork(child); other.showsLogo() != pushes || fork.showsLogo() != pushes {
+						t.Errorf("between the stages it is shown: %t, and in a fork: %t; want %t", other.showsLogo(), fork.showsLogo(), pushes)
+					}
+				})
+			})
+			s.gc()
+			if fork == nil {
+				w.Fatal("no second table was written")
+			}
+			fork.gc()
+			fork.pointToLFS("logo")
+			if fork.showsLogo() != pushes {
+				t.Errorf("after the fork's collection and a pointer alone, it is shown: %t; want %t", !pushes, pushes)
+			}
+		})
+	}
+}
+
+func TestUploadOfAWithheldObjectOutlastsACollectionBeforeItsPush(t *testing.T) {
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.dropLFS()
+		s.gc()
+		s.uploadLFS("logo")
+		for range 2 {
+			s.gc()
+			if !s.showsLogo() {
+				t.Fatal("the new upload is withheld")
+			}
+			s.outliveRetention()
+		}
+	})
 }
 
 func TestWithheldPackOutlastsTheNameThatItWasUndeletedFrom(t *testing.T) {

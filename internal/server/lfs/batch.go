@@ -155,7 +155,7 @@ func (x *exchange) lookUp(request *batchRequest) (objects []*object, from store,
 	}
 	keys, err := x.keysOf(x.r.Context(), s, oids...)
 	if err == nil && x.uploading && s.Withheld != nil && x.caller.MayReadWithheld() {
-		err = x.addReturning(x.r.Context(), s, keys, request.Objects)
+		err = x.addReturning(x.r.Context(), s, keys, oids)
 	}
 	if err == nil {
 		objects, err = x.findAll(x.r.Context(), keys, oids)

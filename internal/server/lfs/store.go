@@ -17,7 +17,6 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
-	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/browse"
@@ -100,29 +99,22 @@ func (x *exchange) keysOf(ctx context.Context, s *replica.Snapshot, oids ...stri
 	return s.FindLFS(ctx, reader, validOIDs(oids))
 }
 
-// addReturning is for an administrator's batch of uploads. It adds the keys of the withheld objects that its push will bring back
-// with their pointers. A push need not bring a pointer that the repository serves already, so that object is still asked for.
-func (x *exchange) addReturning(ctx context.Context, s *replica.Snapshot, keys map[string]wal.LFSKey, pointers []pointer) error {
-	var unpointed []string
-	objects := s.Objects(ctx)
-	for _, p := range pointers {
-		if _, named := keys[p.OID]; named || !wal.ValidOID(p.OID) {
-			continue
-		}
-		if _, pointed, err := objects.Find(git.LFSPointerID(s.ObjectHash, p.OID, p.Size)); err != nil {
-			return err
-		} else if !pointed {
-			unpointed = append(unpointed, p.OID)
-		}
-	}
-	withheld, err := s.FindLFS(ctx, replica.LFSReader{By: x.claimant(s), Uploads: true, SeesWithheld: true}, unpointed)
-	if err != nil || len(withheld) == 0 {
+// addReturning is for an administrator's batch of uploads, whose client may not have the content. It adds the keys of the withheld
+// objects that a pointer would bring back. It offers them first, since that pointer may come in another's change.
+func (x *exchange) addReturning(ctx context.Context, s *replica.Snapshot, keys map[string]wal.LFSKey, oids []string) error {
+	unnamed := slices.DeleteFunc(validOIDs(oids), func(oid string) bool { return keys[oid].OID != "" })
+	withheld, err := s.FindLFS(ctx, replica.LFSReader{By: x.claimant(s), Uploads: true, SeesWithheld: true, Points: true}, unnamed)
+	if err != nil {
 		return err
 	}
-	unpointed, err = objects.WithoutOddPointer(slices.Collect(maps.Keys(withheld)))
-	for _, oid := range unpointed {
-		keys[oid] = withheld[oid]
+	entries, err := s.OfferLFS(ctx, withheld)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		var verdict wal.Verdict
+		if verdict, err = x.caller.Propose(ctx, s.State, entries[i]); err == nil && verdict.Code != wal.Accepted {
+			err = cost.ErrBusy // The client asks again.
+		}
 	}
+	maps.Copy(keys, withheld)
 	return err
 }
 

@@ -7,9 +7,9 @@
 - **Cause:** A deletion puts the withheld pack in the list, which is all that an undelete takes. The catalog of LFS objects has no withheld part.
 - **Fix:** A deletion notes that its last pack is the withheld one, and an undelete takes it out of the list again. A fork's pins and copies cover it.
   After a collection, each LFS object to which only that pack points gets a mark on its key in the catalog. Only an administrator of all refs then finds it, and nobody does in a later fork. An upload of its content, or an administrator's change that brings its pointer back, ends that.
-  A push may have been checked before the mark. So the collection then closes the generation, looks for pointers again, and takes the mark from those that it finds.
+  A push may have been checked before the mark. The collection took the mark back for those, until [stages replaced that](../../decisions/stages-of-a-withheld-object.md).
 - **Not chosen:** To hide an object only while the list has no pointer to it: anyone who can fork could write one. A list of ids in the state: it has no bound.
-- **Left:** If a pointer came without its object in the meantime, or a collection was killed between its two looks, a value that is back lacks its object until `git lfs push --all`, as the error says.
+- **Left:** If a pointer came without its object in the meantime, a value that is back lacks its object until `git lfs push --all`, as the error says.
   A table that `repair` rebuilds has no marks until the next collection.
 - **Cost:** A collection that finds such objects reads the small blobs twice more, and writes the catalog anew. In a repository that has had dropped values, an administrator's push with pointers reads the index once more. Both fields are of format 10.
 - **Test:** `TestWithheldValuesStayWithheldAcrossAnUndelete` and `TestLFSObjectOfAWithheldValueIsWithheld` in `admin`; `TestPushWhileAnLFSObjectIsBeingWithheldKeepsIt` and `TestWithheldPackOutlastsTheNameThatItWasUndeletedFrom` in `maintain`.
