@@ -18,7 +18,7 @@ func (k *stack) checkNotForeign(d *draft, p parting) error {
 	// A copy is made after its source, so a change that is younger than the move costs no search.
 	began := slices.MinFunc(p.own, func(a, b commitAt) int { return cmp.Compare(a.Committer.Time(), b.Committer.Time()) }).Committer.Time() - maxSkewSeconds
 	last, until := k.snapshot.ForeignOn(k.branch, k.start.ID)
-	if k.replicas.Format() < wal.Format10 || began > until {
+	if k.level < wal.Format10 || began > until {
 		return nil
 	}
 	isAbove, err := isAboveAll(d, last, p.bases)
