@@ -111,7 +111,7 @@ func (a *answers) filesInUse() map[wal.Repo][]string {
 	keys := map[string]bool{}
 	for _, s := range snapshots {
 		links := slices.Clone(s.Tables)
-		for _, p := range s.Packs {
+		for _, p := range s.PacksWithWithheld() {
 			links = append(links, p.Link)
 		}
 		for _, d := range s.Derived {

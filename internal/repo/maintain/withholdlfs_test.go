@@ -21,14 +21,19 @@ func (s *server) dropLFS() (main git.ID, dropped change) {
 	s.log(wal.Entry{AddLFS: &wal.AddLFS{Key: key, Folder: s.state().LFSFolder()}})
 	dropped = adding(object{kind: git.TypeBlob, body: fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize 4\n", key.OID)})
 	s.push("art", git.ID{}, dropped)
+	s.dropByMirror("refs/heads/art", dropped.id)
+	return main, dropped
+}
+
+// dropByMirror also lets the window pass.
+func (s *server) dropByMirror(name string, old git.ID) {
 	mirror := &wal.Mirror{Of: "https://old.example.com/app.git", State: wal.MirrorActive}
 	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Mirror: mirror, Revision: s.state().Settings.Revision}}})
 	s.log(wal.Entry{Push: &wal.Push{
-		Updates: []wal.Update{{Name: "refs/heads/art", Old: dropped.id}}, Options: []string{mirror.Option()}, Rights: wal.MayChangeDefault,
+		Updates: []wal.Update{{Name: name, Old: old}}, Options: []string{mirror.Option()}, Rights: wal.MayChangeDefault,
 	}})
 	s.log(wal.Entry{Configure: &wal.Configure{Settings: wal.Settings{Revision: s.state().Settings.Revision}}})
 	s.outliveRetention()
-	return main, dropped
 }
 
 func (s *server) showsLogo() (shown bool) {
