@@ -16,7 +16,10 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/trail"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -254,4 +257,36 @@ func TestFormatOfAnUnusedCopyIsNotRaised(t *testing.T) {
 		t.Errorf("raising the copy's level gives %v; want a refusal", err)
 	}
 	pass()
+}
+
+func TestRepeatedRaiseWritesTheNotesThatTheFirstDidNot(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Level: int(wal.Format9), Flags: []string{"--dev", "--retain=1s"}})
+	work := c.Init(t)
+	work.Commit(map[string]string{"f": "1"})
+	work.Git("push", c.Servers[0].Remote("acme/web"), "main")
+	store, err := openUsedBucket(t.Context(), c.Bucket, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	count := func(prefix string) int {
+		objects, _ := bucket.ListAll(t.Context(), store, prefix) // None fails the test.
+		return len(objects)
+	}
+	testcluster.Eventually(t, "a file of the trail", func() bool {
+		_, err := c.Kedge("repo", "gc", "acme/web", "--server", c.Servers[0].URL, "--token", c.Token)
+		return err == nil && count(trail.Prefix) > 0
+	})
+	c.Servers[0].Stop()
+	present, err := level.Open(t.Context(), store)
+	if err == nil {
+		err = present.Raise(t.Context(), wal.Format10) // The first got no further.
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Kedge("bucket", "format", c.Bucket, "10"); err != nil || count(trail.NotePrefix) != max(1, count(trail.Prefix)) {
+		t.Errorf("its repeat gives %v, and %d notes for %d files", err, count(trail.NotePrefix), count(trail.Prefix))
+	}
 }

@@ -34,8 +34,7 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	was := present.Stored()
-	if c.Level != nil && *c.Level > was {
+	if c.Level != nil && *c.Level > present.Stored() {
 		if isCopy, err := bucketcopy.IsUnused(ctx, store); err != nil {
 			return err
 		} else if isCopy {
@@ -62,9 +61,9 @@ func (c *bucketFormatCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if present.Stored() >= wal.Format10 && was < wal.Format10 {
+	if c.Level != nil && *c.Level >= wal.Format10 { // An earlier run may have been interrupted here.
 		if err := trail.NoteAll(ctx, store); err != nil {
-			return fmt.Errorf("the level has been raised, but the older files of the audit trail get their notes only from the next sweep: %w", err)
+			return fmt.Errorf("the level has been raised, but the older files of the audit trail lack their notes; run this again: %w", err)
 		}
 	}
 	for _, name := range stopped {
