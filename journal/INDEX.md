@@ -927,6 +927,7 @@
 1. [On a full store, a landing was never refused](bugs/fixed/full-store-never-refuses-landings.md)
 1. [On a store that holds writes, forks and changes of limits are refused one at a time](bugs/fixed/full-store-queues-forks.md)
 1. [Very small and very busy repositories kept their garbage for ever](bugs/fixed/garbage-never-collected.md)
+1. [A collection broke an administrator's fetch of a value that a mirror had dropped](bugs/fixed/gc-breaks-a-fetch-of-a-dropped-value.md)
 1. [On a full store, `gc --bucket` took 12 s to fail](bugs/fixed/gc-fails-slowly-on-a-full-store.md)
 1. [A `gc` through a healthy server failed if the primary could not write to the bucket](bugs/fixed/gc-fails-with-its-primary.md)
 1. [A collection withheld a new upload of a dropped value's LFS object](bugs/fixed/gc-hides-an-lfs-upload-before-its-push.md)
@@ -1051,12 +1052,14 @@
 1. [`repair` of an unused copy advised only a rescue, for a table that it can write again](bugs/fixed/repair-of-a-copy-advises-a-rescue.md)
 1. [Every backup pass said to run `kedge repair`, which put nothing back](bugs/fixed/repair-skips-a-deleted-repos-derived-file.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
+1. [A repeated raise to level 10 did not finish the notes of the audit trail](bugs/fixed/repeated-raise-leaves-the-audit-trail-unguarded.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
 1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/fixed/replica-waits-for-a-stuck-owner.md)
 1. [A rescue dropped the inherited refs of a fork under a reused name](bugs/fixed/rescue-drops-a-reforks-own-branches.md)
 1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
 1. [After a restart, a server did not serve its part of a lost pack](bugs/fixed/restart-ends-a-partly-cached-pack.md)
 1. [After a restart, a server did not serve its copy of a lost pack](bugs/fixed/restart-stops-serving-a-lost-pack.md)
+1. [A restore of one branch dropped the landings that waited for another](bugs/fixed/restore-drops-every-pushed-wait.md)
 1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)
 1. [After an upgrade, a server that was given `--full-copies` did not start](bugs/fixed/retired-flag-stops-server.md)

@@ -58,6 +58,7 @@ func (m *importer) checkReplaced(ctx context.Context, at wal.Position) error {
 			found[ref.Name] = ref.ID
 		}
 	}
+	maps.DeleteFunc(found, func(name string, _ git.ID) bool { return wal.IsServersRef(name) })
 	if len(found) == 0 {
 		return nil
 	}

@@ -126,3 +126,26 @@ func TestAQueueThatAMirrorCopiesBeginsAtItsFinish(t *testing.T) {
 		t.Errorf("a landing after the cut-over gets %v; want the queue's refusal", err)
 	}
 }
+
+func TestRestoreDropsOnlyTheLandingsWhoseTargetItChanges(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Config{})
+	w, remote, backup := viaServer(t, c), c.Servers[0].Remote("acme/web"), filepath.Join(t.TempDir(), "backup.git")
+	work := withWaits(t, c, w, 2)
+	work.Git("push", remote, "main~:refs/heads/release/1", "main:refs/heads/lost")
+	w.run("export", "acme/web", backup)
+	work.Git("push", remote, "main:refs/heads/release/1", ":lost")
+	w.run("repo", "set", "acme/web", strings.Replace(queueOnMain, "[", `[{"pattern": "release/*", "required_checks": [{"name": "other"}]}, `, 1))
+	w.run("check", "report", "acme/web", work.ID("main~").String(), "other", "success")
+	work.Git("push", "-o", "wait", remote, "HEAD:refs/for/release/1")
+	w.run("import", "--replace", "acme/web", backup)
+	if got := w.run("landing", "list", "acme/web"); strings.Count(got, "-> refs/heads/main") != 2 || strings.Contains(got, "release") {
+		t.Errorf("these wait: %q; want the two for main", got)
+	}
+	w.run("import", "--replace", "acme/web", backup) // It has nothing to undo.
+	testcluster.Eventually(t, "the change that has passed to land", func() bool {
+		for commit := range strings.FieldsSeq(w.run("landing", "candidates", "acme/web", "main")) {
+			w.run("check", "report", "acme/web", commit, "test", "success")
+		}
+		return !strings.Contains(work.Git("ls-remote", remote, "refs/heads/main"), work.ID("main").String())
+	})
+}

@@ -3,6 +3,7 @@ package wal
 import (
 	"crypto/sha256"
 	"fmt"
+	"path"
 	"strings"
 	"unicode/utf8"
 
@@ -24,6 +25,15 @@ func KeptRef(branch string, commit git.ID, holder string) string {
 		name = strings.ToValidUTF8(name, "_") + holderSuffix(name)
 	}
 	return KeptPrefix + name + "/" + commit.String() + holderSuffix(holder)
+}
+
+// branchOfKept undoes [KeptRef], for a branch whose name is in UTF-8.
+func branchOfKept(name string) (string, bool) {
+	rest, isKept := strings.CutPrefix(name, KeptPrefix)
+	if !isKept || !IsServersRef(name) {
+		return "", false
+	}
+	return "refs/heads/" + path.Dir(rest), true
 }
 
 func holderSuffix(holder string) string { return fmt.Sprintf("-%.8x", sha256.Sum256([]byte(holder))) }

@@ -89,7 +89,7 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 		return verdict(OtherHash)
 	}
 	s.restoreTables = append(slices.Clip(s.restoreTables), restoreTables{s.Position, []bucket.Link{r.Refs, r.Ancestors}})
-	updates, wanted, err := r.updates(s)
+	updates, wanted, err := r.updates(s, e.Format)
 	if errors.Is(err, ErrTooManyChanges) {
 		return verdict(Full)
 	} else if err != nil {
@@ -133,15 +133,15 @@ func (s *State) Overtakes(sent Position, exclusive bool) bool {
 	return s.Changed > sent && (exclusive || sent < s.Timeline.Ago(RestoreLifetime))
 }
 
-func (r *Restore) updates(s *State) (updates []Update, wanted *refs.Map, err error) {
+func (r *Restore) updates(s *State, format Format) (updates []Update, wanted *refs.Map, err error) {
 	wanted, errWanted := r.Open(r.Refs)
 	ancestors, errAncestors := r.Open(r.Ancestors)
 	if err := errors.Join(errWanted, errAncestors); err != nil {
 		return nil, nil, err
 	}
-	for u, err := range Differences(s.Refs, wanted) {
+	for u, err := range Differences(s.Refs, wanted, format) {
 		if err == nil && len(updates) == fewRestoreChanges && r.Room != nil {
-			err = r.askForRoom(s.Refs, wanted)
+			err = r.askForRoom(s.Refs, wanted, format)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -158,9 +158,9 @@ func (r *Restore) updates(s *State) (updates []Update, wanted *refs.Map, err err
 	return updates, wanted, nil
 }
 
-func (r *Restore) askForRoom(from, to *refs.Map) error {
+func (r *Restore) askForRoom(from, to *refs.Map, format Format) error {
 	var bytes int64
-	for u, err := range Differences(from, to) {
+	for u, err := range Differences(from, to, format) {
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func (u Update) RestoredBytes() int64 { return changeBytes + int64(len(u.Name)) 
 
 // Differences yields, in order of name, the updates that turn one set of refs into
 // another. It leaves Forced unset, and stops after an error, such as [ErrTooManyChanges].
-func Differences(from, to *refs.Map) iter.Seq2[Update, error] {
+func Differences(from, to *refs.Map, format Format) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		nextOld, stopOld := iter.Pull2(from.Scan("", ""))
 		defer stopOld()
@@ -195,7 +195,10 @@ func Differences(from, to *refs.Map) iter.Seq2[Update, error] {
 				u = Update{Name: wanted.Name, Old: u.Old, New: wanted.ID, Peeled: wanted.Peeled}
 				wanted, errNew, moreNew = nextNew()
 			}
-			if u.Old == u.New {
+			if isLeft, err := u.isLeftByRestore(from, to, format); err != nil {
+				errOld = err
+				break
+			} else if isLeft {
 				continue
 			}
 			changes++
@@ -213,6 +216,20 @@ func Differences(from, to *refs.Map) iter.Seq2[Update, error] {
 			yield(Update{}, err)
 		}
 	}
+}
+
+// isLeftByRestore spares, from format 10 on, the ref of a landing that waits for a branch which stays as it is. No backup has those.
+func (u Update) isLeftByRestore(from, to *refs.Map, format Format) (bool, error) {
+	if u.Old == u.New || !u.New.IsZero() || format < Format10 {
+		return u.Old == u.New, nil
+	}
+	branch, isKept := branchOfKept(u.Name)
+	if !isKept {
+		return false, nil
+	}
+	was, _, errWas := from.Get(branch)
+	will, stays, errWill := to.Get(branch)
+	return stays && was.ID == will.ID, errors.Join(errWas, errWill)
 }
 
 // restoreTables is those that the [Restore] at a position has read, or a [Fork] that has since been erased.

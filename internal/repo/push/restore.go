@@ -384,7 +384,7 @@ func (r *restorer) plan(ctx context.Context, s *replica.Snapshot) iter.Seq2[git.
 	objects, guard := withPack(s.Objects(ctx), r.result), s.GuardOfRestore(r.Actor)
 	return func(yield func(git.Ref, error) bool) {
 		var memoryBytes int64
-		for u, err := range wal.Differences(s.Refs, r.wanted) {
+		for u, err := range wal.Differences(s.Refs, r.wanted, r.target.Format()) {
 			memoryBytes += u.RestoredBytes()
 			if err == nil && memoryBytes > s.MaxRestoreBytes() {
 				err = errRestoreMemory

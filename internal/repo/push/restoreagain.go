@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/refs"
@@ -26,11 +27,13 @@ func (r *restorer) checkIsNoRepeat(s *wal.State, wanted *refs.Map) error {
 	if r.DefaultBranch != "" && r.DefaultBranch != s.DefaultBranch {
 		return RestoredBefore{s.Restores.Made}
 	}
-	for _, err := range wal.Differences(s.Refs, wanted) {
+	for u, err := range wal.Differences(s.Refs, wanted, r.target.Format()) {
 		if err != nil {
 			return err
 		}
-		return RestoredBefore{s.Restores.Made}
+		if !strings.HasPrefix(u.Name, wal.CandidatePrefix) { // A queue makes those again.
+			return RestoredBefore{s.Restores.Made}
+		}
 	}
 	return nil
 }
