@@ -87,6 +87,8 @@ type Config struct {
 	OnPeer func(context.Context)
 	// BeforeCall, unless nil, may hold back or refuse any call but a ping, as while its handler is yet to be registered.
 	BeforeCall func(context.Context) error
+	// EntersLate is for a store that takes no writes. The server has no peers, and must change nothing, until [Cluster.Enter].
+	EntersLate bool
 	// ForgetAfter is how long a server must be silent before it is no longer tried. The default
 	// is ten minutes. Its entry stays in the bucket for several times as long: see registry.go.
 	ForgetAfter time.Duration
@@ -137,7 +139,7 @@ func Join(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("join cluster: %w", err)
 	}
-	crashCounts, err := c.directory.registerFirst(ctx)
+	crashCounts, err := c.directory.registerFirst(ctx, config.EntersLate)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("join cluster: %w", err), c.gossip.close())
 	}

@@ -70,13 +70,18 @@ func (c *Cluster) Locate(ctx context.Context, names []string) []Member {
 // That run has crashed, or is still draining. Until then it leaves its own entry when it stops.
 func (c *Cluster) FollowsCrash() bool { return time.Now().Before(c.crashCountsUntil) }
 
-// registerFirst writes this server's first entry. It returns for how much longer the one that it has replaced, if any, would have counted.
-func (d *directory) registerFirst(ctx context.Context) (crashCounts time.Duration, _ error) {
+// registerFirst writes this server's first entry, unless that is to be late. It returns for how much longer the one that it has replaced, if any, would have counted.
+func (d *directory) registerFirst(ctx context.Context, late bool) (crashCounts time.Duration, _ error) {
 	data, earlier, err := d.bucket.Get(ctx, d.ownKey, bucket.Absent)
-	if errors.Is(err, bucket.ErrNotFound) {
+	switch isFirst := errors.Is(err, bucket.ErrNotFound); {
+	case isFirst && late:
+		return 0, nil
+	case isFirst:
 		return 0, d.register(ctx)
-	} else if err != nil {
+	case err != nil:
 		return 0, err
+	case late:
+		return abandonedAfter * d.forgetAfter, nil
 	}
 	if err := d.register(ctx); err != nil {
 		return 0, err
@@ -91,6 +96,9 @@ func (d *directory) registerFirst(ctx context.Context) (crashCounts time.Duratio
 	}
 	return max(0, crashCounts), nil
 }
+
+// Enter writes the entry that [Config.EntersLate] has put off.
+func (c *Cluster) Enter(ctx context.Context) error { return c.directory.register(ctx) }
 
 // KeepEntry has [Cluster.Leave] leave this server's entry in the bucket, as a crash would.
 func (c *Cluster) KeepEntry() { c.keepsEntry.Store(true) }

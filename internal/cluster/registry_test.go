@@ -113,7 +113,7 @@ func TestCrashCountsForAnHourHoweverLateTheRestart(t *testing.T) {
 		for _, run := range []struct{ after, want time.Duration }{{0, 0}, {time.Second, time.Hour}, {40 * time.Minute, 30 * time.Minute}, {24 * time.Hour, 0}} {
 			time.Sleep(run.after)
 			d := newDirectory(b, newRoster(Member{Name: "a", URL: "http://a"}, "", slog.New(slog.DiscardHandler)), defaultForgetAfter)
-			if got, err := d.registerFirst(t.Context()); got != run.want || err != nil {
+			if got, err := d.registerFirst(t.Context(), false); got != run.want || err != nil {
 				t.Errorf("%v after the last entry, a crash counts for %v: %v", run.after, got, err)
 			}
 		}

@@ -146,6 +146,8 @@ type server struct {
 	pinned  *bucket.Pinned
 	served  *bucketcopy.Served
 	fence   *fence.Fence
+	// late is nil for a [Local] server.
+	late *lateStart
 	// rollups is nil for a [Local] server.
 	rollups     *rollup.Writer
 	level       *level.Level
@@ -185,7 +187,8 @@ func Run(ctx context.Context, config Config) error {
 	s.pinned.Hints = wal.MarkerPrefix
 	s.served = &bucketcopy.Served{Bucket: s.pinned}
 	s.fence = fence.New(fence.Config{Bucket: s.served, Store: store, OnStop: s.tellPeersOfStop, Log: s.Log, Metrics: s.metrics})
-	s.bucket = bucket.Monitored(s.fence)
+	s.late = &lateStart{Bucket: s.fence}
+	s.bucket = bucket.Monitored(s.late)
 	s.startup = &startup{storage: s.bucket, done: make(chan struct{})}
 	web, failed := s.serve(s.Listener, s.startup)
 	stop, err := s.start(ctx)
@@ -197,6 +200,7 @@ func Run(ctx context.Context, config Config) error {
 	defer web.Close()
 	s.watchLevel(ctx)
 	go s.watchRules(ctx)
+	go s.enterLate(ctx)
 	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	s.startup.finish(s.routes())
@@ -225,7 +229,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if s.level, err = level.Open(ctx, s.bucket); err != nil {
 			return err
 		}
-		if err := bucket.Probe(ctx, s.bucket); err != nil {
+		if err := s.probeUnlessFull(ctx); err != nil {
 			return err
 		}
 		if err := s.reportRules(ctx); err != nil {
@@ -244,7 +248,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := s.upgrade(ctx); err != nil {
 			return err
 		}
-		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil {
+		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil && !s.late.isPutOff.Load() {
 			return err
 		} else if kept > s.Retain {
 			s.Log.Warn(fmt.Sprintf("another server was started with a longer --retain, which holds; to give up "+
@@ -255,6 +259,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 			OnReachable: func(peers http.Handler) { s.startup.peers.Store(&peers) },
 			OnPeer:      func(ctx context.Context) { flow.TicketOf(ctx).FromPeer() },
 			BeforeCall:  s.startup.await,
+			EntersLate:  s.late.isPutOff.Load(),
 			OnHint: func(repo string, position uint64) {
 				if c := replicas.Load(); c != nil {
 					c.Hinted(repo, position)
@@ -275,6 +280,9 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	}
 	s.rollups = rollup.NewWriter(s.bucket, s.Log)
 	s.assemble(s.cluster)
+	if s.late.isPutOff.Load() {
+		s.replicas.DoubtWritable()
+	}
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
 		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: s.served.IsRehearsal(), TempDir: s.cache.TempDir,
@@ -380,6 +388,7 @@ func (s *server) assemble(others peers) {
 	}
 	if s.cluster != nil {
 		revocations.Registry = s.cluster
+		revocations.UnheardUntil = s.late.unheardUntil
 	}
 	s.revoked = revocation.New(revocations)
 

@@ -64,6 +64,8 @@ type Config struct {
 	// Peers and Registry are nil for a tool that uses the bucket alone. It hears from no server.
 	Peers    Peers
 	Registry Registry
+	// UnheardUntil, unless nil, returns the last time at which whoever revokes could not know of this server. No older list is used.
+	UnheardUntil func() time.Time
 	// Passive is for such a tool, which writes nothing until it is asked to revoke.
 	Passive bool
 	// File, unless empty, is where a server keeps the list between its runs. No other cluster may use it.
@@ -165,6 +167,11 @@ func (l *List) Check(ctx context.Context, grant *auth.Grant) error {
 
 // freshen returns once the cached list is no older than [MaxAge].
 func (l *List) freshen(ctx context.Context) error {
+	if l.config.UnheardUntil != nil {
+		if until := l.config.UnheardUntil(); l.cached.confirmedAt().Before(until) {
+			return l.refresh(ctx, until)
+		}
+	}
 	switch age := time.Since(l.cached.confirmedAt()); {
 	case age > MaxAge:
 		return l.refresh(ctx, time.Now().Add(-MaxAge))
