@@ -23,10 +23,10 @@ type blockFile struct {
 
 const blockFileBytes = 4 << 10
 
-func (f *blockFile) Size() int64         { return int64(len(f.data)) }
-func (f *blockFile) AheadBytes() int64   { return 4 * blockFileBytes }
-func (f *blockFile) Hold(_, _ int64)     {}
-func (f *blockFile) Prefetch(_, _ int64) {}
+func (f *blockFile) Size() int64          { return int64(len(f.data)) }
+func (f *blockFile) AheadBytes() int64    { return 4 * blockFileBytes }
+func (f *blockFile) Hold(_, _ int64) bool { return true }
+func (f *blockFile) Prefetch(_, _ int64)  {}
 
 func (f *blockFile) ReadAt(dst []byte, offset int64) bool {
 	if f.read == nil {

@@ -181,10 +181,16 @@ type failingFile struct {
 	partBuffer
 	blockFile
 	held    [][2]int64
+	hasRoom bool
 	refused int
 }
 
-func (f *failingFile) Hold(start, end int64) { f.held = append(f.held, [2]int64{start, end}) }
+func (f *failingFile) Hold(start, end int64) bool {
+	if f.hasRoom {
+		f.held = append(f.held, [2]int64{start, end})
+	}
+	return f.hasRoom
+}
 
 func (f *failingFile) ReadAt(dst []byte, offset int64) bool {
 	const blockBytes = 16 << 10
@@ -198,14 +204,19 @@ func (f *failingFile) ReadAt(dst []byte, offset int64) bool {
 
 func TestTheLossOfASnapshotPackWhileItIsSentChangesNoAnswer(t *testing.T) {
 	t.Parallel()
+	t.Run("with its tables held", func(t *testing.T) { loseSnapshotPack(t, 1<<13, true) })
+	t.Run("with no room for those", func(t *testing.T) { loseSnapshotPack(t, 1<<9, false) })
+}
+
+func loseSnapshotPack(t *testing.T, fileBytes int, hasRoom bool) {
 	origin, text, files := gittest.New(t), noise(1<<20), map[string]string{}
-	for at := 0; at < len(text); at += 1 << 13 {
-		files[fmt.Sprint(at)] = text[at:][:1<<13]
+	for at := 0; at < len(text); at += fileBytes {
+		files[fmt.Sprint(at)] = text[at:][:fileBytes]
 	}
 	tip := origin.Commit(files).String()
 	h := newHost(t, origin)
 	h.store(tip)
-	client, request := &failingFile{blockFile: blockFile{data: h.derive(tip)}}, v2Request("fetch", "want "+tip, "deepen 1", "done")
+	client, request := &failingFile{blockFile: blockFile{data: h.derive(tip)}, hasRoom: hasRoom}, v2Request("fetch", "want "+tip, "deepen 1", "done")
 	h.snapshot().pack.Layers[0] = packer.LayerFile{Blocks: client}
 
 	req, err := upload.ReadRequest(bytes.NewReader(request), 2)

@@ -1,8 +1,10 @@
 package packer
 
 import (
+	"bytes"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/checked"
@@ -75,7 +77,13 @@ func (s *selection) heapBytes() int {
 	if s == nil {
 		return 0
 	}
-	return s.count()/8 + checked.CopyBytes + s.nearby.heapBytes()
+	total := s.count()/8 + checked.CopyBytes + s.nearby.heapBytes()
+	for _, l := range s.snapshot {
+		for _, c := range l.copiedIDs {
+			total += len(c.ids)
+		}
+	}
+	return total
 }
 
 // find returns the number of an object, or -1.
@@ -192,9 +200,12 @@ func (s *selection) isSound() bool {
 		return true
 	}
 	for k, l := range s.snapshot {
-		l.holdTables(s.chosen[k])
+		isHeld := l.holdTables(s.chosen[k])
 		trees, blobs := spansOf(s.chosen[k], 0, l.trees, gapObjects), spansOf(s.chosen[k], l.trees, l.count, gapObjects)
 		if !l.measure(trees) || !l.measure(blobs) {
+			return false
+		}
+		if !isHeld && !l.copyIDs(slices.Concat(trees, blobs)) {
 			return false
 		}
 		s.treeSpans, s.blobSpans = append(s.treeSpans, trees), append(s.blobSpans, blobs)
@@ -203,18 +214,49 @@ func (s *selection) isSound() bool {
 }
 
 // holdTables asks for all the parts before it waits for any.
-func (l *layer) holdTables(chosen history.Bitmap) {
+func (l *layer) holdTables(chosen history.Bitmap) (isHeld bool) {
 	const gapObjects = 4096 // whose rows and ids are much shorter than a block
 	if l.blocks == nil {
-		return
+		return true
 	}
 	spans, idBytes := spansOf(chosen, 0, l.count, gapObjects), l.hash.Size()
-	for _, ask := range []func(start, end int64){l.blocks.Prefetch, l.blocks.Hold} {
+	isHeld = true
+	hold := func(start, end int64) { isHeld = l.blocks.Hold(start, end) && isHeld }
+	for _, ask := range []func(start, end int64){l.blocks.Prefetch, hold} {
 		for _, s := range spans {
 			ask(l.Offset(sectionRows, s.first*rowBytes), l.Offset(sectionRows, (s.stop+1)*rowBytes))
 			ask(l.Offset(sectionIDs, s.first*idBytes), l.Offset(sectionIDs, s.stop*idBytes))
 		}
 	}
+	return isHeld
+}
+
+// A copiedIDs is those of a layer's objects from first on.
+type copiedIDs struct {
+	first int
+	ids   []byte
+}
+
+// copyIDs keeps the ids of some spans in memory. With those alone, the stored packs can make up for a file that is lost.
+func (l *layer) copyIDs(spans []span) bool {
+	for _, s := range spans {
+		ids := bytes.NewBuffer(make([]byte, 0, (s.stop-s.first)*l.hash.Size()))
+		if l.Copy(ids, sectionIDs, s.first*l.hash.Size(), s.stop*l.hash.Size()) != nil {
+			return false
+		}
+		l.copiedIDs = append(l.copiedIDs, copiedIDs{s.first, ids.Bytes()})
+	}
+	return true
+}
+
+// chosenID returns the stored id of an object that an answer has chosen.
+func (l *layer) chosenID(i int) (_ []byte, ok bool) {
+	size := l.hash.Size()
+	if n := sort.Search(len(l.copiedIDs), func(n int) bool { return l.copiedIDs[n].first > i }); n > 0 {
+		c := l.copiedIDs[n-1]
+		return c.ids[(i-c.first)*size:][:size], true
+	}
+	return l.Try(sectionIDs, i*size, (i+1)*size)
 }
 
 // measure gives spans their ranges, and reports whether their rows and ids are intact.

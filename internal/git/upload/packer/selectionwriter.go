@@ -129,8 +129,7 @@ func (w *layerWriter) copyRun(from, to int) (copied bool, err error) {
 
 // writeWholeAt makes the i'th object from the layer, or failing that takes it from the stored packs.
 func (w *layerWriter) writeWholeAt(i int) error {
-	idBytes := w.layer.hash.Size()
-	stored, ok := w.Try(sectionIDs, i*idBytes, (i+1)*idBytes)
+	stored, ok := w.chosenID(i)
 	if !ok {
 		return checked.ErrDamaged
 	}

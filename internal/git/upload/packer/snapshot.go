@@ -38,8 +38,8 @@ type Blocks interface {
 	// Prefetch starts to read a range. A reader should keep within AheadBytes of what it has asked for.
 	Prefetch(start, end int64)
 	AheadBytes() int64
-	// Hold keeps a range readable until the request ends, even if the stored file goes, as far as there is room.
-	Hold(start, end int64)
+	// Hold keeps a range readable until the request ends, even if the stored file goes. It reports whether there was room.
+	Hold(start, end int64) bool
 }
 
 // The sections of a layer. Its objects are in the order of their entries: the trees, which begin
@@ -116,6 +116,8 @@ type layer struct {
 	hash   git.Hash
 	// first is the number of its first object.
 	first, count, trees int
+	// copiedIDs has the ids that an answer needs, by the first index of each span, if their blocks could not be held.
+	copiedIDs []copiedIDs
 }
 
 func openLayer(f LayerFile) *layer {
