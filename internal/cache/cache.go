@@ -102,6 +102,7 @@ func (c *Cache) Share(memoryBytes int64, othersBytes func() int64) {
 // Close gives up the folder, leaving every file in it for the next run. Files
 // stay mapped until they are released.
 func (c *Cache) Close() error {
+	c.completeKeptTrailers()
 	c.saveKeeps()
 	c.closed.Store(true)
 	c.temp.Close()
@@ -150,6 +151,7 @@ func (c *Cache) Tick() (inUse bool) {
 	inUse = c.expire(c.now.Add(1))
 	c.drainOverflow()
 	c.checksums.tick(1)
+	c.completeKeptTrailers()
 	c.saveKeeps()
 	c.fit()
 	return inUse

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
+
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // checksum must not be a CRC. Bytes that end with their own CRC, as a bucket of a pack's index
@@ -50,6 +52,8 @@ type File struct {
 	mapped []byte
 	// trailerBytes is the size of the [Trailer] on the disk. Its first sharedBytes are also the blocks' last.
 	trailerBytes, sharedBytes int64
+	// trailer is the one that was last offered.
+	trailer atomic.Pointer[Trailer]
 }
 
 type block struct {
@@ -344,7 +348,7 @@ func (f *File) dropLocked(i int) {
 		return
 	}
 	if own := min(f.length(i), f.size-f.sharedBytes-f.start(i)); b.memory.Load() == nil && own > 0 {
-		punchHole(f.disk, f.start(i), own)
+		scratch.PunchHole(f.disk, f.start(i), own)
 	}
 	f.uncountLocked(i)
 	b.state.Store(absent)
@@ -386,7 +390,7 @@ func (f *File) openLocked() error {
 	var foundBytes int64
 	for i := 0; left.path != "" && i < len(f.blocks); i++ {
 		if f.Has(i) { // It is in memory.
-			punchHole(disk, f.start(i), f.length(i))
+			scratch.PunchHole(disk, f.start(i), f.length(i))
 		} else if data, err := disk.Seek(f.start(i), unix.SEEK_DATA); err == nil && data < f.start(i)+f.length(i) {
 			foundBytes += f.length(i)
 			f.enterLocked(i, unchecked)

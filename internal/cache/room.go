@@ -52,6 +52,9 @@ func (c *Cache) TempUsage() int64 { return c.temp.Bytes() }
 // Room returns the most that blocks may take on the disk just now.
 func (c *Cache) Room() int64 { return c.disk.roomBytes() }
 
+// Reach returns how much a reader can go to and fro in: the capacity, and what overflows into memory.
+func (c *Cache) Reach() int64 { return c.Capacity() + c.memory.roomBytes() }
+
 // Spare returns the room for blocks that nobody needs yet, which may evict nothing.
 func (c *Cache) Spare() int64 { return c.Room() - c.Usage() }
 

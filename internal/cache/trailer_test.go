@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 )
 
@@ -30,5 +29,7 @@ func TestLargeTrailerFindsRoomInAFullCache(t *testing.T) {
 	if !isKept(1) {
 		t.Fatal("a small trailer was not kept")
 	}
-	knownbug.ShowsIf(t, "cache-lacks-a-packs-tail", !isKept(cacheBlocks/2), "it was not kept")
+	if !isKept(cacheBlocks / 2) {
+		t.Error("a large trailer was not kept")
+	}
 }

@@ -125,6 +125,7 @@ func (s *Space) Produce(job func(out io.Writer, work *Space) error) (*Spool, err
 		_, err = out.Finish()
 	}
 	if err != nil {
+		out.Discard()
 		return nil, err
 	}
 	return out, nil
