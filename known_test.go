@@ -35,7 +35,7 @@ func TestKnownIssuesHaveEveryOpenBug(t *testing.T) {
 }
 
 // unstaged has the open bugs that no test can show yet. Each one's entry says why.
-var unstaged = []string{"cold-servers-slow-the-fleet", "lost-snapshot-pack-breaks-a-clone", "waits-that-were-not-traced"}
+var unstaged = []string{"cold-servers-slow-the-fleet", "waits-that-were-not-traced"}
 
 func TestEveryOpenBugHasATestThatIsExpectedToFail(t *testing.T) {
 	mark, shown := regexp.MustCompile(`knownbug\.Shows\w+\(\w+, "([^"]+)"`), map[string]bool{}

@@ -209,7 +209,6 @@
 
 1. [Collection can break a clone whose server can read the bucket but not write to it](bugs/open/answer-that-cannot-be-marked.md) (partly fixed)
 1. [The backlog of a brief outage was turned away as an overload](bugs/open/backlog-after-an-outage.md) (partly fixed)
-1. [A crowded cache can lack the tail of a lost pack](bugs/open/cache-lacks-a-packs-tail.md) (partly fixed)
 1. [A fetch sends a copied file again if that is cheaper than to find it](bugs/open/cheap-copies-sent-again.md) (partly fixed)
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
@@ -229,9 +228,8 @@
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
 1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
-1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
+1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md) (partly fixed)
 1. [Git never waits and repeats a push that is over a rate](bugs/open/limited-push-is-never-retried.md)
-1. [A depth-1 clone breaks off if its snapshot pack is evicted and lost](bugs/open/lost-snapshot-pack-breaks-a-clone.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
@@ -846,6 +844,7 @@
 1. [While the tail was nearly full, every push read the whole index](bugs/fixed/busy-tail-costs-each-push-a-read.md)
 1. [A page of another file's records passed in the cache](bugs/fixed/cache-crc-of-a-clients-records.md)
 1. [Damage that came and went stayed in the cache, and no repair found it](bugs/fixed/cache-keeps-passing-damage.md)
+1. [A crowded cache could lack the tail of a lost pack](bugs/fixed/cache-lacks-a-packs-tail.md)
 1. [A cache that cannot hold the indexes in use refuses requests](bugs/fixed/cache-smaller-than-an-index.md)
 1. [No server started on Ceph](bugs/fixed/ceph-if-match.md)
 1. [The check of a new connection failed on stores that had worked, and hid a refusal](bugs/fixed/check-of-a-connection-misreads-the-store.md)
@@ -973,6 +972,7 @@
 1. [A longer audit period failed every pass of the backup](bugs/fixed/longer-audit-period-fails-every-backup.md)
 1. [Three losses raised no alarm](bugs/fixed/loss-raises-no-alarm.md)
 1. [After one table of LFS objects was lost, the rescue exported nothing](bugs/fixed/lost-lfs-table-stops-every-export.md)
+1. [A depth-1 clone broke off if its snapshot pack was evicted and lost](bugs/fixed/lost-snapshot-pack-breaks-a-clone.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)
 1. [Over 1,024 packs of large blobs could make every gc fail](bugs/fixed/many-large-packs-fail-every-gc.md)
 1. [An overload of many repositories is not refused](bugs/fixed/many-repositories-get-no-refusal.md)

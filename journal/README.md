@@ -155,6 +155,7 @@ A bug's entry says how it showed, its cause, its fix and its test. Those that ar
 1. [A delta that loses its base rests on its nearest kin](decisions/lost-bases.md)
 1. [Collection marks from the packs' graphs, and copies only what has garbage](decisions/marking-by-graphs.md)
 1. [One function says what upkeep runs when](decisions/one-scheduler.md)
+1. [Upkeep plans every pack by the cache, and leaves what does not fit](decisions/packs-fit-the-cache.md)
 1. [Finding a lost index, and what a copy has lost](decisions/proof-of-a-copy.md)
 1. [A purge is a ban, and then the collection that we already had](decisions/purge.md)
 1. [Repacks get an allowance](decisions/repack-allowance.md)

@@ -103,4 +103,4 @@ The temporary file for a snapshot pack that the cache could not take, the mendin
 
 - The first layer is one file, and writing it takes the whole tree's time and memory. At a commit a second, of 12 objects, that is at most once in 97 minutes for a million files (reasoned).
 - Its link has a sum for each block: 137 KB for this tree, in each checkpoint and each fork's entry. Over 2 GiB, blocks have 1 MiB, and a cold read costs more (not measured).
-- If the cache cannot hold a clone's rows and ids, and evicts them, and the bucket loses the file meanwhile, that answer breaks off. Sweeps spare the files of answers under way.
+- If the cache cannot hold a clone's rows and ids, the answer [keeps its ids in memory](../bugs/fixed/lost-snapshot-pack-breaks-a-clone.md). Sweeps spare the files of answers under way.

@@ -136,7 +136,7 @@ They are worst first. "Impossible" is each entry's own argument. "No time" means
 | broken promise | [full-store-cannot-be-freed](../bugs/open/full-store-cannot-be-freed.md) | no time |
 | broken promise | [full-store-queues-forks](../bugs/fixed/full-store-queues-forks.md) | no time |
 | broken promise | [forbidden-lfs-upload-stops-a-mirror](../bugs/fixed/forbidden-lfs-upload-stops-a-mirror.md) | no time |
-| broken promise | [cache-lacks-a-packs-tail](../bugs/open/cache-lacks-a-packs-tail.md) | no time |
+| broken promise | [cache-lacks-a-packs-tail](../bugs/fixed/cache-lacks-a-packs-tail.md) | no time |
 | broken promise | [costs-that-stay](../bugs/open/costs-that-stay.md) | no time |
 | broken promise | [undelete-forgets-shallow-bases](../bugs/open/undelete-forgets-shallow-bases.md) | no time (needs a new format) |
 | broken promise | [fast-clock-refuses-a-good-token](../bugs/fixed/fast-clock-refuses-a-good-token.md) | impossible (shown for two clocks; asking peers is not discussed) |

@@ -42,6 +42,37 @@ func newShare(ctx context.Context, f *pack.File, rows *roaring.Bitmap) (share, e
 // Slice returns the share of the packs from start up to end.
 func (s Selection) Slice(start, end int) Selection { return Selection{s.shares[start:end]} }
 
+// BlobsApart cuts it into pieces that can follow each other as packs: its blobs in their order, about
+// limitBytes at a time, and last all else. A blob names nothing, and rests only on an earlier blob.
+func (s Selection) BlobsApart(ctx context.Context, limitBytes int64) (pieces []Selection, _ error) {
+	var blobs, rest Selection
+	var blobBytes int64
+	add := func(to *Selection, o pack.Object) {
+		if len(to.shares) == 0 || to.shares[len(to.shares)-1].file != o.File {
+			to.shares = append(to.shares, share{file: o.File, rows: roaring.New()})
+		}
+		h := &to.shares[len(to.shares)-1]
+		h.rows.Add(o.Row)
+		h.bytes += o.Length
+	}
+	for o, err := range cost.Each(ctx, s.All()) {
+		if err != nil {
+			return nil, err
+		}
+		if o.Type != git.TypeBlob {
+			add(&rest, o)
+			continue
+		}
+		bytes := o.Length + o.File.IndexBytes()/int64(o.File.Len())
+		if blobBytes > 0 && blobBytes+bytes > limitBytes {
+			pieces, blobs, blobBytes = append(pieces, blobs), Selection{}, 0
+		}
+		add(&blobs, o)
+		blobBytes += bytes
+	}
+	return append(pieces, blobs, rest), nil
+}
+
 // Has reports whether an object is selected.
 func (s Selection) Has(id git.ID) (bool, error) {
 	for _, h := range s.shares {

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"kedge.dev/kedge/internal/git"
@@ -58,7 +59,11 @@ func (w *rewriter) addGraph(ctx context.Context, objects *pack.Set, drafts []dra
 		}
 		spec := packer.GraphSpec{Pack: d.file, Objects: objects, From: w.replaced}
 		spec.Forward = !w.isFold && d.file.Len() >= derive.MinGraphObjects && (readsTrees || d.Len() >= w.largeBytes())
-		content, file, err := packer.AttachGraph(ctx, w.space, d.Spool, spec)
+		var bare io.ReaderAt = d.Spool
+		if !w.isFold { // That goes on without a graph, if it must.
+			bare = d.Draining()
+		}
+		content, file, err := packer.AttachGraph(ctx, w.space, bare, spec)
 		if err != nil {
 			return blame(err)
 		}
@@ -128,7 +133,7 @@ func (j *job) lackingGraphs(ctx context.Context, snap *replica.Snapshot, quiet b
 	for i, p := range packs {
 		objects := files[i].Len()
 		switch {
-		case p.LargeBlobs, p.Condemned, files[i].HasGraph(), objects < minQuietGraphedObjects:
+		case p.LargeBlobs, p.Condemned, files[i].HasGraph(), objects < minQuietGraphedObjects, !j.hasRoomFor(p.Link.Size):
 		case i < sealed && files[i].GraphBytes() > 0: // Its graph is damaged, and a copy would be no segment.
 		case !quiet && objects < minGraphedObjects:
 		case j.fast && p.Link.Size < largePackBytes: // It is merged within a minute or two.

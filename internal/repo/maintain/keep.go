@@ -61,7 +61,7 @@ func (j *job) newKeeper(ctx context.Context, snap *replica.Snapshot, list prune.
 			w.copies = w.copies || p.Verbatim
 		}
 	}
-	w.copies = w.copies || sum(sizes(w.inputs)) >= w.largeBytes()
+	w.copies = w.copies || sum(sizes(w.inputs)) >= w.largeBytes() || !w.maySearch(snap.State, w.inputs)
 	w.losesBases = w.copies
 	w.budget = j.config.NewBudget(sum(sizes(w.inputs)), rewrite.AmpleWorkBytes)
 	return &keeper{rewriter: w, list: list, condemned: condemned}
@@ -69,7 +69,9 @@ func (j *job) newKeeper(ctx context.Context, snap *replica.Snapshot, list prune.
 
 // keep logs the selected objects of the inputs. If their deltas are too costly to make again, it keeps the bases too, though they are garbage.
 func (k *keeper) keep(objects prune.Selection) (garbage int, _ error) {
-	k.parts = k.cut(objects, 0)
+	if err := k.cut(objects, 0); err != nil {
+		return 0, err
+	}
 	if err := k.awaitRoom(min(objects.Bytes(), 2*k.stagedPackBytes)); err != nil {
 		return 0, err
 	}
@@ -109,7 +111,9 @@ func (k *keeper) copyByWholeSizes(objects prune.Selection) (err error) {
 	}
 	k.Progressf("Making the deltas again whose bases are dropped")
 	k.drafts, k.copies, k.losesBases = nil, true, true
-	k.parts = append(k.parts[:k.logged], k.cut(objects, first)...)
+	if err := k.cut(objects, first); err != nil {
+		return err
+	}
 	return k.writeParts()
 }
 
@@ -129,8 +133,10 @@ func workToRemake(ctx context.Context, objects iter.Seq2[pack.Object, error]) (b
 // partBytes caps a part, unless one pack's share has more.
 func (k *keeper) partBytes() int64 { return min(k.stagedPackBytes, k.draftBytes()) }
 
-// cut returns parts that are not empty, from the first'th pack on. None reaches over a pack that stays, since that may need its first objects, and its last that pack.
-func (k *keeper) cut(objects prune.Selection, first int) (parts []part) {
+// cut replaces the parts that are not logged by some that are not empty, from the first'th pack on.
+// None reaches over a pack that stays, since that may need its first objects, and its last that pack.
+func (k *keeper) cut(objects prune.Selection, first int) error {
+	k.parts = k.parts[:k.logged]
 	packs, limitBytes := k.base.Packs, k.partBytes()
 	if k.copies {
 		limitBytes = min(limitBytes, k.largeBytes())
@@ -147,24 +153,33 @@ func (k *keeper) cut(objects prune.Selection, first int) (parts []part) {
 			}
 			total += bytes
 		}
-		if total > 0 {
-			parts = append(parts, part{objects.Slice(start, end), start, end})
+		pieces := []prune.Selection{objects.Slice(start, end)}
+		if k.copies && total > max(k.cacheBytes()/segmentShare, k.draftBytes()) {
+			var err error
+			if pieces, err = pieces[0].BlobsApart(k.ctx, k.draftBytes()); err != nil {
+				return err
+			}
+		}
+		for _, piece := range pieces {
+			if piece.Len() > 0 {
+				k.parts = append(k.parts, part{piece, start, end})
+			}
 		}
 	}
-	return parts
+	return nil
 }
 
 // writeParts makes the drafts of the parts that are not logged.
 func (k *keeper) writeParts() (err error) {
 	var end int
 	for start := k.logged; start < len(k.parts) && err == nil; start = end {
-		if k.stage && k.bytes() >= k.largeBytes() {
+		if isCrowded := k.bytes() > 0 && k.bytes()+k.parts[start].Bytes() > k.draftBytes(); k.stage && (isCrowded || k.bytes() >= k.largeBytes()) {
 			if err := k.stageDrafts(); err != nil {
 				return err
 			}
 			k.logged = start
 		}
-		bytes := k.parts[start].Bytes()
+		bytes := k.bytes() + k.parts[start].Bytes()
 		for end = start + 1; k.copies && end < min(len(k.parts), start+k.Width(), start+maxMergesAtOnce); end++ {
 			bytes += k.parts[end].Bytes()
 			if bytes > k.draftBytes() {
@@ -303,6 +318,8 @@ func (k *keeper) writeWithBases() (garbage int, _ error) {
 	garbage += kept.Len()
 	k.Progressf("Keeping %d unreachable objects, since the deltas on them are too costly to make again", garbage)
 	k.losesBases = false
-	k.parts = append(k.parts[:k.logged], k.cut(kept, 0)...)
+	if err := k.cut(kept, 0); err != nil {
+		return 0, err
+	}
 	return garbage, k.writeParts()
 }

@@ -58,19 +58,23 @@ type merger struct{ *job }
 func (m merger) fold(ctx context.Context, snap *replica.Snapshot) error {
 	// A search costs about what checking the pushes did, but on one processor.
 	behind := m.fast || len(snap.Packs)-len(snap.Mergeable()) >= behindPacks
-	runBytes := int64(fullPackBytes - wal.StandaloneBytes)
+	runBytes := min(fullPackBytes-wal.StandaloneBytes, m.mergeBytes()/2)
 	if behind {
 		runBytes = urgentBytes
 	}
 	plan := func(taken []bool) []*repack { return planFolds(snap.Packs, taken, runBytes) }
 	return m.withClaim(snap.State, plan, func(folds []*repack) error {
-		return m.InParallel(ctx, len(folds), func(ctx context.Context, i int) error {
+		var bytes []int64
+		for _, r := range folds {
+			bytes = append(bytes, sum(sizes(r.inputs)))
+		}
+		return m.InParallelWithin(ctx, max(m.cacheBytes()/segmentShare, m.mergeBytes()), bytes, func(ctx context.Context, i int) error {
 			r := folds[i]
 			files, err := snap.Files(ctx, r.inputs)
 			if err != nil {
 				return err
 			}
-			if !behind && jobs.CountObjects(files) < behindObjects {
+			if !behind && jobs.CountObjects(files) < behindObjects && m.maySearch(snap.State, r.inputs) {
 				if tooSlow, err := m.searchFold(ctx, snap, r); !tooSlow {
 					return err
 				}
@@ -160,7 +164,7 @@ func (m merger) mergeNext(ctx context.Context, quiet bool, claimed func()) (outc
 			if slices.Contains(taken, true) {
 				outcome = othersAtWork
 			} else if quiet && !snap.Collecting() {
-				all := m.limits.planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.mergeBytes())
+				all := m.limits.planQuietMerges(snap.State, packs, !tip.ID.IsZero(), m.mergeBytes(), m.maySearch)
 				all = append(all, m.planSegmentSearches(snap.State)...)
 				return all[:min(1, len(all))]
 			}
@@ -213,7 +217,7 @@ func (m merger) mergeAll(ctx context.Context) error {
 				return err
 			}
 			packs := packsThrough(snap.State, began)
-			merges := m.limits.planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.mergeBytes())
+			merges := m.limits.planQuietMerges(snap.State, packs[min(snap.SealedPacks(), len(packs)):], !tip.ID.IsZero(), m.mergeBytes(), m.maySearch)
 			merges = append(merges, m.fewSegmentSearches(snap.State)...)
 			merges = merges[:min(len(merges), maxMergesAtOnce)]
 			more = len(merges) > 0
@@ -234,8 +238,8 @@ func (m merger) mergeAll(ctx context.Context) error {
 
 // planQuietMerges returns the next merges of the first packs of a quiet repository, which can go side by side.
 // An import brings the default branch with the last slice of its history. Until then no version is the newest.
-func (t thresholds) planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, limitBytes int64) []*repack {
-	if r := t.planReversal(s, packs); hasDefaultBranch && r != nil {
+func (t thresholds) planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultBranch bool, limitBytes int64, maySearch func(*wal.State, []*wal.Pack) bool) []*repack {
+	if r := t.planReversal(s, packs); hasDefaultBranch && r != nil && maySearch(s, r.rewritten()) {
 		return []*repack{r}
 	}
 	if r := planMerge(packs, limitBytes); r != nil {
@@ -243,7 +247,7 @@ func (t thresholds) planQuietMerges(s *wal.State, packs []*wal.Pack, hasDefaultB
 	}
 	var searches []*repack
 	for i, p := range packs {
-		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !t.onlyCopies(s, p) {
+		if p.Verbatim && !p.LargeBlobs && !borrowed(s, p) && !t.onlyCopies(s, p) && maySearch(s, packs[i:i+1]) {
 			searches = append(searches, &repack{inputs: packs[i : i+1]})
 		}
 	}
@@ -304,7 +308,7 @@ func (m merger) merge(ctx context.Context, snap *replica.Snapshot, r *repack) er
 			return m.searchSegment(ctx, snap, r, s)
 		}
 	}
-	if m.fast || m.limits.onlyCopies(snap.State, r.rewritten()...) {
+	if m.fast || m.limits.onlyCopies(snap.State, r.rewritten()...) || !m.maySearch(snap.State, r.rewritten()) {
 		files, err := snap.Files(ctx, r.rewritten())
 		if err != nil {
 			return err

@@ -96,15 +96,15 @@ func TestLargeRepositorySearchesOnlyItsSmallPacks(t *testing.T) {
 	for _, size := range []int64{maxPackBytes, maxSearchedBytes, maxSearchedBytes - 1} {
 		s.Packs = append(s.Packs, &wal.Pack{Link: bucket.Link{Key: testRepo.NewKey(0, wal.KindPack), Size: size}, Repacked: true, Verbatim: true})
 	}
-	if merges := usualThresholds().planQuietMerges(s, s.Packs, true, maxPackBytes); len(merges) != 1 || merges[0].inputs[0] != s.Packs[2] {
+	if merges := usualThresholds().planQuietMerges(s, s.Packs, true, maxPackBytes, func(*wal.State, []*wal.Pack) bool { return true }); len(merges) != 1 || merges[0].inputs[0] != s.Packs[2] {
 		t.Errorf("%d packs would be searched, want only the last", len(merges))
 	}
 }
 
 func TestMergeBesideRequestsLeavesThemMostOfTheCache(t *testing.T) {
-	packs := slices.Repeat([]int64{32 << 20}, 100)
-	for cacheBytes, want := range map[int64]int64{1 << 20: largePackBytes, 2 << 30: 256 << 20, 64 << 30: maxPackBytes} {
-		if start, end := chooseMerge(packs, mergeBytesFor(cacheBytes)); sum(packs[start:end]) != want {
+	packs := slices.Repeat([]int64{8 << 20}, 400)
+	for cacheBytes, want := range map[int64]int64{1 << 20: 32 << 20, 512 << 20: 64 << 20, 2 << 30: 256 << 20, 64 << 30: maxPackBytes} {
+		if start, end := chooseMerge(packs, min(draftBytesFor(cacheBytes, largePackBytes), maxPackBytes)); sum(packs[start:end]) != want {
 			t.Errorf("with a cache of %d bytes, merged %d, want %d", cacheBytes, sum(packs[start:end]), want)
 		}
 	}

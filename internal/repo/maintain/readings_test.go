@@ -80,7 +80,7 @@ func TestStepsOfUpkeepReadEachPackAFewTimesOnASmallCache(t *testing.T) {
 		work       func(*server)
 	}{
 		"a merge looks up the bases of later packs": {2, 8000, 64, false, mergingPack(0)},
-		"a merge rebuilds them from earlier packs":  {3, 512, 16 << 10, true, mergingPack(1)},
+		"a merge rebuilds them from earlier packs":  {3, 512, 16 << 10, false, mergingPack(1)},
 		"a collection copies":                       {2, 8000, 64, false, stagingByCopy},
 		"verify":                                    {2, 512, 16 << 10, true, func(s *server) { must(s.Verify(s.Context(), s.repo, func(string) {})) }},
 		"a merge copies": {3, 8000, 64, false, inOneStep(func(ctx context.Context, j *job, snap *replica.Snapshot) error {
@@ -132,9 +132,13 @@ func TestGCReadsInProportionToWhatFitsTheCache(t *testing.T) {
 	}
 }
 
-// The cache takes about one of the packs, and none of its bases.
+// The cache takes about one of the packs, and none of its bases. No pack has a graph, and each has its commits, trees and files mixed.
 func TestGCReadsInProportionToAPackThatOutgrowsTheCache(t *testing.T) {
 	t.Parallel()
 	times := readingsOfGC(t, 0.4)
-	knownbug.ShowsIf(t, "gc-outgrows-its-loan", times > maxGCReadings, fmt.Sprintf("gc read the packs %.1f times over", times))
+	result := fmt.Sprintf("gc read the packs %.1f times over", times)
+	if times > 2*maxGCReadings {
+		t.Fatal(result)
+	}
+	knownbug.ShowsIf(t, "gc-outgrows-its-loan", times > 3, result)
 }

@@ -270,6 +270,7 @@ func (w *rewriter) add(d draft) (added []*pack.File, err error) {
 		}
 		added = append(added, files...)
 	}
+	d.Discard()
 	return added, nil
 }
 

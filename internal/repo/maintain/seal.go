@@ -197,8 +197,8 @@ func (s *sealer) findMarks(ctx context.Context, snap *replica.Snapshot) error {
 	for _, sealed := range snap.State.Segments() {
 		isTip[sealed.Tip] = true
 	}
-	line, sparing := segment.Line{StrideBytes: s.config.SegmentBytes / lagShare}, mostlyBorrows(snap.State)
-	oldest, borrowedCommits := len(files), 0
+	line, sparing := segment.Line{StrideBytes: s.segmentBytes() / lagShare}, mostlyBorrows(snap.State)
+	oldest, borrowedCommits, hasRoom := len(files), 0, true
 	s.since = git.ID{}
 	err = segment.FirstParents(ctx, s.NewSource(files), head, func(o pack.Object) bool {
 		p := snap.Packs[places[o.File]]
@@ -214,9 +214,10 @@ func (s *sealer) findMarks(ctx context.Context, snap *replica.Snapshot) error {
 			oldest = min(oldest, places[o.File])
 		}
 		line.Add(o)
-		return borrowedCommits <= maxBorrowedCommits
+		hasRoom = s.hasRoomFor(p.Link.Size) // Or each segment would read all of that pack.
+		return hasRoom && borrowedCommits <= maxBorrowedCommits
 	})
-	isTooDear := borrowedCommits > maxBorrowedCommits || (borrowedCommits > 0 && s.since.IsZero())
+	isTooDear := !hasRoom || borrowedCommits > maxBorrowedCommits || (borrowedCommits > 0 && s.since.IsZero())
 	if err != nil || isTooDear {
 		return err
 	}
@@ -299,8 +300,8 @@ func (d *segmentDraft) gather(ctx context.Context, marks []segment.Mark) (count 
 			d.tip, since = batch[i], batch[i].ID
 			count++
 			ordinary, _ := d.contents.Bytes()
-			d.full = shortBytes+ordinary >= d.config.SegmentBytes
-			if d.full || d.copiedBytes() >= d.config.SegmentBytes {
+			d.full = shortBytes+ordinary >= d.segmentBytes()
+			if d.full || d.copiedBytes() >= d.segmentBytes() {
 				return count, nil
 			}
 		}
@@ -332,7 +333,7 @@ func (d *segmentDraft) copiedBytes() (total int64) {
 func (d *segmentDraft) shortSizes() (list []int64) {
 	for _, s := range slices.Backward(d.kept) {
 		last := d.state.Packs[s.End-1]
-		if s.Full || isLent(d.state, last) {
+		if s.Full || isLent(d.state, last) || !d.hasRoomFor(2*(sum(list)+last.Link.Size)) {
 			break
 		}
 		list = append(list, last.Link.Size)

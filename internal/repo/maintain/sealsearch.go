@@ -25,7 +25,7 @@ const (
 // planSegmentSearches returns a repack of the last pack of each segment that is due one.
 func (e *env) planSegmentSearches(s *wal.State) (searches []*repack) {
 	for _, sealed := range s.Segments() {
-		if p := s.Packs[sealed.End-1]; p.Verbatim && !isLent(s, p) && p.Link.Size >= e.config.SegmentBytes/searchedShare {
+		if p := s.Packs[sealed.End-1]; p.Verbatim && !isLent(s, p) && p.Link.Size >= e.config.SegmentBytes/searchedShare && e.hasRoomFor(2*p.Link.Size) {
 			searches = append(searches, &repack{inputs: s.Packs[sealed.End-1 : sealed.End]})
 		}
 	}

@@ -63,7 +63,7 @@ func (s *sealer) planTrim(state *wal.State, packs []*wal.Pack, taken []bool) (_ 
 			if run := s.runToTurn(packs[i:end]); run != nil && mayTurn {
 				return []*repack{{inputs: run}}, true
 			}
-			if s.taken[packs[i].Link.Name()]*trimShare >= packs[i].Link.Size {
+			if taken, size := s.taken[packs[i].Link.Name()], packs[i].Link.Size; taken*trimShare >= size && s.hasRoomFor(size-taken) {
 				return []*repack{{inputs: packs[i : i+1]}}, false
 			}
 		}
@@ -84,7 +84,7 @@ func (s *sealer) runToTurn(packs []*wal.Pack) []*wal.Pack {
 	for _, name := range wal.PackNames(run) {
 		saved += s.taken[name] + s.inherited[name]
 	}
-	if len(run) == 0 || saved*trimShare < sum(sizes(run)) {
+	if len(run) == 0 || saved*trimShare < sum(sizes(run)) || !s.hasRoomFor(sum(sizes(run))-saved) {
 		return nil
 	}
 	return run
