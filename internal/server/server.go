@@ -248,11 +248,8 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 		if err := s.upgrade(ctx); err != nil {
 			return err
 		}
-		if kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom); err != nil && !s.late.isPutOff.Load() {
+		if err := s.publishRetention(ctx); err != nil {
 			return err
-		} else if kept > s.Retain {
-			s.Log.Warn(fmt.Sprintf("another server was started with a longer --retain, which holds; to give up "+
-				"for good what is older than this one's, add --shorten-retain-from=%v", kept), "retain", s.Retain)
 		}
 		s.cluster, err = cluster.Join(ctx, cluster.Config{
 			Self: s.Self, Zone: s.Zone, Remote: s.Remote, Bucket: s.bucket, Keys: s.Keys, Gossip: s.Gossip, TLS: s.TLS, Dial: s.Dial, Log: s.Log,
@@ -297,6 +294,18 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	s.replicas.Prime()
 	s.startSweeps(ctx, isNewBucket)
 	return s.stop, nil
+}
+
+func (s *server) publishRetention(ctx context.Context) error {
+	kept, err := maintain.PublishRetention(ctx, s.bucket, s.Retain, s.ShortenRetainFrom)
+	if kept > s.Retain {
+		s.Log.Warn(fmt.Sprintf("another server was started with a longer --retain, which holds; to give up "+
+			"for good what is older than this one's, add --shorten-retain-from=%v", kept), "retain", s.Retain)
+	}
+	if s.late.isPutOff.Load() { // That makes up for it.
+		return nil
+	}
+	return err
 }
 
 func (s *server) startSweeps(ctx context.Context, isNewBucket bool) {
