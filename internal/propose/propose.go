@@ -51,6 +51,7 @@ type Set struct {
 	storage  *bucket.Monitor
 	doubts   doubts
 	isUnsafe atomic.Bool
+	isFull   atomic.Bool
 	commits  *commit.Service
 	seconds  prometheus.Observer
 	tasks    *tasks.Group

@@ -92,11 +92,17 @@ func (s *Set) DoubtWritable(repo wal.Repo, sent time.Time) {
 	d.raised.Store(true)
 }
 
+// SetFull says whether all changes fail with [bucket.ErrNoWrites], with no trial.
+func (s *Set) SetFull(isFull bool) { s.isFull.Store(isFull) }
+
 // CheckWritable refuses a change to a repository while the store would not take its writes, or would lose them.
 // It costs nothing until [Set.DoubtWritable] is called.
 func (s *Set) CheckWritable(ctx context.Context, repo wal.Repo) (err error) {
 	if s.isUnsafe.Load() && !repo.Reserved() { // A token can still be revoked.
 		return bucket.ErrUnsafeRule
+	}
+	if s.isFull.Load() {
+		return bucket.ErrNoWrites
 	}
 	defer func(begun time.Time) { bucket.SpendOver(ctx, bucket.GiveUpAfter, begun, err) }(time.Now())
 	own, others := s.doubts.standing(repo)

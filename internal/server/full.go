@@ -87,6 +87,7 @@ func (s *server) enterLate(ctx context.Context) {
 		case err == nil:
 			s.late.entered.Store(new(time.Now()))
 			s.late.isPutOff.Store(false)
+			s.replicas.SetFull(false)
 			s.Log.Info("the store takes writes again, and so does this server")
 		case errors.Is(err, bucket.ErrUnsafe):
 			s.Log.Error("this server will go on refusing changes", "error", err)

@@ -277,9 +277,7 @@ func (s *server) start(ctx context.Context) (stop func(), err error) {
 	}
 	s.rollups = rollup.NewWriter(s.bucket, s.Log)
 	s.assemble(s.cluster)
-	if s.late.isPutOff.Load() {
-		s.replicas.DoubtWritable()
-	}
+	s.replicas.SetFull(s.late.isPutOff.Load())
 	s.replicas.KeepTime()
 	s.hooks = webhook.New(webhook.Config{
 		DataKey: s.dataKey, SharedHooks: s.revoked.SharedHooks, LandReady: s.gate.Lander.LandReady, Rehearsal: s.served.IsRehearsal(), TempDir: s.cache.TempDir,
