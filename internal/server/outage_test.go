@@ -143,6 +143,9 @@ func (s *outageScene) endure(part storePart, how failure) {
 
 func TestEveryRouteEndsInTimeAndTrulyInEveryOutage(t *testing.T) {
 	long.Test(t)
+	if testing.Short() {
+		t.Skip("stages thousands of outages")
+	}
 	rows := maps.Clone(moreDoorRows)
 	for _, route := range Routes() {
 		row, ok := doorRows[route]

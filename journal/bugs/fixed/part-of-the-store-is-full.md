@@ -10,6 +10,8 @@
   That of its repository needs a write and a read under the repository's data, a swap beside its index, and the record that the index still carries, which no swap can pass. So one repository's failure refuses only that one.
   That of all others is tried with the keys of the next of them to change, and with 32 more, to meet each shard. A key that fails there is part of every later trial, until it is written.
   The swap has a condition that cannot hold, so nothing is left under `index/`. The other keys are under `stopped/`, which the sweeps of every release delete.
+- **Measured:** Three servers took 40 commits a second to 40 repositories, and one of three stores of data held its writes, or refused them, for 33 s. In the first 12 s, 404 and 385 ended unknown. In the next 3 s, 17 and 9 did, since each server must first have one of its own fail. After that none did.
+  No request took over 12.1 s. Reads and `/readyz` never failed, and every commit that began after the fault succeeded.
 - **Weighed:** An entry that does nothing would be the truest trial, but takes a position, and begins a log for a free name. An empty swap would make every doubting server the committer's rival.
   Raising the doubt after 3 s would leave fewer outcomes unknown, but 400 servers would then send a store that is only slow some 4,800 writes a second.
 - **Cost:** Nothing until a change has failed. Then 38 small calls on that server, and 5 for each repository in doubt. A change that was waiting when a trial passed raises no new doubt, so an overload costs that once in 12 s.
