@@ -30,6 +30,9 @@ const (
 	// submitGrace lets a forwarded call finish when the verdict has arrived before its
 	// answer, because cancelling a call closes its connection.
 	submitGrace = 50 * time.Millisecond
+	// A server that reaches no peer learns that a record is durable only from the next swap. On a slow store that is a whole
+	// write later, so it looks once in each lonePatience. A crowd's records come sooner than that.
+	lonePatience = 500 * time.Millisecond
 )
 
 // ErrForgotten is the [replica.ErrUnknown] of an entry whose verdict the log no longer has, as after a purge.
@@ -115,7 +118,19 @@ func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Ver
 // but is not given before then. The committer's head says so, and so does any later one. If none has come when expecting
 // ends, the bucket is asked: a quiet log's index carries its last record for good.
 func (p *Proposer) awaitDurable(ctx, expecting context.Context, position wal.Position) error {
-	_ = p.Watch(expecting, func(_ *wal.State, index *wal.Index) bool { return position <= index.Stored() }) // The latest head decides.
+	isStored := func(_ *wal.State, index *wal.Index) bool { return position <= index.Stored() }
+	for p.set.peers.Isolated() && expecting.Err() == nil {
+		brief, cancel := context.WithTimeout(expecting, lonePatience)
+		err := p.Watch(brief, isStored)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+		if head, _ := p.Latest(); position <= head.Index.Position && p.set.commits.IsDurable(expecting, p.Repo(), head.Index) {
+			return nil
+		}
+	}
+	_ = p.Watch(expecting, isStored) // The latest head decides.
 	return p.makeDurable(ctx, position)
 }
 

@@ -136,11 +136,13 @@ func TestServersWithoutPeersKnowEveryOutcomeOnASlowStore(t *testing.T) {
 	if n := unknownAt(50 * time.Millisecond); n > 0 {
 		t.Fatalf("%d outcomes are unknown on a fast store", n)
 	}
-	// The servers' waits are random, so one race might leave none.
-	var unknown int64
-	for race := 0; race < 30 && unknown == 0; race++ {
-		unknown = unknownAt(3 * time.Second)
+	// The servers' waits are random, so the middle race is judged.
+	races := []int64{unknownAt(3 * time.Second), unknownAt(3 * time.Second), unknownAt(3 * time.Second)}
+	if slices.Sort(races); races[1] > 0 {
+		t.Errorf("%v outcomes are unknown", races)
 	}
+	// Three writes in turn then take all of the 12 s.
+	unknown := unknownAt(4 * time.Second)
 	knownbug.ShowsIf(t, "no-peers-on-a-slow-store", unknown > 0, fmt.Sprint(unknown, " outcomes are unknown"))
 }
 
