@@ -8,6 +8,8 @@
 - **Tried:** [Pacing a zone's return](../fixed/zone-returns-at-once.md), and giving a newcomer no role for half a minute. Both held in the simulated fleet, and not here.
 - **Fix:** [Demand decides what a server reads](../../decisions/demand-decides-what-is-read.md). With its first part, a zone's return slowed mostly the returning servers, for 13 s. 
 - **Then:** When all restarted with empty disks in two minutes, [the p99 still reached 25 s](../../measurements/where-the-time-goes.md#the-other-targets), and three clones timed out. [A second restart was traced](../../decisions/what-a-restart-waits-for.md), and reached 3.5 s. Most slow requests read blocks one after another, on servers that were ready before they were warm. Keepers now lend those, and a new server is fed and connected before it is ready.
-- **Left:** The 25 s did not recur on 81d06a91, so its cause is unknown. [With the keepers and that priming](../../measurements/the-tail-at-full-size.md#the-targets), a restart had **about 1,000 timeouts.** Most slow requests were on one machine whose host withheld 58% of its processors: its servers fell 30 s behind the log, and still passed `/readyz`.
-  The other machines' p99 for a small post or pack was 1.6 s, against 0.7 on 81d06a91 under a lighter load. So those changes may have made it worse. That needs the two builds in turn, on quiet hosts.
+- **Left:** The 25 s did not recur on 81d06a91, so its cause is unknown. [With the keepers and that priming](../../measurements/the-tail-at-full-size.md#the-targets), a restart had **about 1,000 timeouts.** Most slow requests were on one machine whose host withheld 58% of its processors: its servers fell 30 s behind the log, and still passed `/readyz`. [That is fixed.](../fixed/starved-server-stays-ready.md) The fleet also had [no defence against a slow store](../fixed/slow-store-draws-a-storm.md) then.
+  The other machines' p99 for a small post or pack was 1.6 s, against 0.7 on 81d06a91 under a lighter load. So we compared the builds in the simulated fleet: 54 servers on six links, one store's link, a history of real shape and 300 MiB, and 34 pushes a second.
+  In two restarts each, nothing failed. The small loops' p99 was 361 and 350 ms on 81d06a91, and **299 and 293** with the keepers and the priming. So both stay. They read more of the packs from the store: 11 and 12 MB a second, against 7 and 10.
+  That fleet charges nothing for computing, and its history is a hundredth of the real one. Only the two builds in turn, on quiet hosts, can rule out a cost there.
 - **Test:** None shows what is left, since it needs hundreds of machines. The fix has `TestOnlyABusyServerOfManyBuildsACopy`, `TestBulkInALargeZoneFillsALinkButNotItsQueue`, `TestNewServerOfALargeFleetOpensItsBusyRepositoriesFirst`, `TestNewServerIsNotReadyWhileItsHashTablesAreStillComing`, `TestFirstRequestOfANewServerBorrowsOnOpenConnections`, `TestRestartedPeerIsGreetedWithItsNewKey`, `TestKeysOfALargeZoneAreReadAheadOnceForEachRun` and `TestRequestsBorrowThroughoutARestartOfAllWithEmptyDisks`. The simulated fleet shows it with a real history, `-stores 1` and the story `kill`.

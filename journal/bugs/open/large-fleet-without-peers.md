@@ -12,7 +12,9 @@
 - **On separate machines,** 2027-01-10, [300 that started with empty disks failed 60% of pushes](../../measurements/full-size-of-format-9.md#faults) and every depth-1 clone. The store throttled 680,000 requests in 90 s.
   Such a server now [reads whole stripes, and the snapshot pack first](../../decisions/lone-servers-on-real-history.md). In one more run of 60 s there, after a fetch through each server, **nothing failed,** and 71,000 requests were throttled.
   The push p50 was 527 ms and the p99 **8.9 s,** against a target of 1 s. Each second's p99 fell from 14 s to between 0.7 and 2.3 s after 15 s.
-- **Again,** [on 99a39108](../../measurements/the-tail-at-full-size.md#at-the-limits), **about 80% of pushes failed** in 60 s, and every depth-1 clone. The store throttled 62,000 requests, and most slow pushes awaited a stored file. The repository had 2,493 packs, where the first run had 309, and the hosts were noisy. 81d06a91 was not run in that state, so this may be a regression.
+- **Again,** [on 99a39108](../../measurements/the-tail-at-full-size.md#at-the-limits), **about 80% of pushes failed** in 60 s, and every depth-1 clone. The store throttled 62,000 requests, and most slow pushes awaited a stored file. The repository had 2,493 packs, where the first run had 309, and the hosts were noisy. 81d06a91 was not run in that state.
+  **We found no regression.** Both builds open every pack for a first push, by the same code. For 300 servers and 2,493 packs that is up to 750,000 reads, or 136 s of S3's limit, and the run lasted 60.
+  In the simulated fleet, with 8 packs and a sample of 10 for 300, each build failed nothing and had a push p50 of 395 ms and a p99 of 582. We could not make that fleet keep thousands of packs, since its committer folds them first.
 - **Left, at a start:** A server's first request opens every pack. If 300 meet the whole load before they have answered anything, 309 packs take 93,000 reads. In a simulation of that, pushes took up to 29 s and two requests timed out.
 - **Left:** Each such server also reads every record itself, and nothing helps once those reads alone exceed the store's limit.
   The committer spaces its records to keep those reads at 1,200 a second, but estimates the servers from those that take pushes, and does not know a lower limit.

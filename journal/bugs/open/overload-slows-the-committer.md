@@ -17,4 +17,5 @@
 - **At format 10,** [four servers took 6,000 of 37,200 a second](../../measurements/the-tail-at-full-size.md#at-the-limits), where they had taken 7,000 of 12,400. On 400, an overload [drew a storm on a slow store](../fixed/slow-store-draws-a-storm.md).
 - **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
   `TestServerThatStallsLearnsItsVerdictFromTheCommitter` in `server` is expected to fail: a receiver whose store stalls leaves an outcome unknown that its committer knows.
+  The committer's word would not do, since it may use another store: no push is acknowledged until its own server has seen it in the bucket. A server that lags now [leaves its balancer](../fixed/starved-server-stays-ready.md), so only the pushes of its first seconds are at risk.
   No test shows the lower rate, since a fake clock charges nothing for a refusal.
