@@ -138,7 +138,8 @@ func TestServersWithoutPeersKnowEveryOutcomeOnASlowStore(t *testing.T) {
 	}
 	// The servers' waits are random, so the middle race is judged.
 	races := []int64{unknownAt(3 * time.Second), unknownAt(3 * time.Second), unknownAt(3 * time.Second)}
-	if slices.Sort(races); races[1] > 0 {
+	slices.Sort(races)
+	if races[1] > 0 {
 		t.Errorf("%v outcomes are unknown", races)
 	}
 	// Three writes in turn then take all of the 12 s.
