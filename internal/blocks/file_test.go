@@ -333,3 +333,25 @@ func TestReaderGoingToAndFroOverflowsIntoMemoryForAMoment(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowReaderGoingToAndFroOverflowsForAsLongAsItReads(t *testing.T) {
+	const blocks, rounds = 8, 10
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		s = w.start(0, s.dir, 2*blockBytes, blocks*blockBytes)
+		f := s.open(w.put(blocks*blockBytes, blockBytes))
+		for i := range rounds * blocks {
+			must(0, f.read(t.Context(), 3*i%blocks, 3*i%blocks+1))
+			synctest.Wait()
+			if i%4 == 3 {
+				s.Tick()
+			}
+		}
+		if read := s.blocksRead(); read > 2*blocks {
+			t.Errorf("%d blocks were read %d times in all, want each twice at most", blocks, read)
+		}
+		s.Tick()
+		if missing := f.MissingBytes() / blockBytes; missing != blocks-2 {
+			t.Errorf("once it has stopped %d blocks are gone, want all but the disk's two", missing)
+		}
+	})
+}

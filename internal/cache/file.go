@@ -336,7 +336,7 @@ func (f *File) evict(s *slot) {
 	mayLeave := b.holds == 0 && !f.isKept(s.index)
 	if b.slot == s && (mayLeave || b.memory.Load() != nil) {
 		if b.memory.Load() == nil {
-			b.missedUntil = f.cache.now.Load() + 2
+			b.missedUntil = f.cache.now.Load() + f.cache.missTicks()
 		}
 		f.dropLocked(s.index)
 	}

@@ -48,6 +48,7 @@ Default sizes, one server, and one run each on a busy machine. Stock Git's size 
 | Git's, in one push | 328 | 346 | 363 | 0 | 1.36 |
 | Go's, imported | 494 | 459 | 500 | 0 | 0.91 and 1.09 |
 
+On a later build, a cold full clone of all branches and tags, with reads of 10 ms, began in 0.63 to 0.70 s for Git's, and in 1.06 to 1.20 s for Go's with its pull requests. Before any upkeep, Git's took 8 s.
 Neither bucket grew in 100 idle seconds. A repository that the release of format 9 had swollen from 146 to 500 MiB was back at 146 after one `gc`.
 
 ## What it costs

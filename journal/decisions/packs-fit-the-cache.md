@@ -22,6 +22,7 @@ A build that noted the caller of each missed block showed where the bytes went:
 | A pack that a collection cannot hold | It is cut: its files in pieces, and last its trees and commits. Each piece needs only earlier ones, so no rule of the log changes. Each is logged before the next is made. |
 | Work that only saves cost | A seal, a trim, a search or a graph leaves a pack of over two thirds of the cache. No push to that server could have made one. |
 | Searches for deltas | If the repository outgrows the cache and its overflow in memory, only runs of a 64th of those are searched. The others are copied. |
+| Overflow into memory | Where that has more room than the disk, blocks stay for as long as any is in use. They left after a second or two, which is less than one pass over a history. |
 | The graph | The draft gives back its disk as it is copied. So does one that has failed, or was split. |
 
 | option | why not |
@@ -41,7 +42,10 @@ Each figure is one run. *Read* is all that the store sent, and the folder was sa
 | Go's history with its pull requests, 699, less 776 refs | 74 | 1,029 | 1,325 | 422 | 92 |
 | Generated, 1,550, whose server was killed as its load ended, with about 2,200 in packs | 155 | 14,312 | 4,792 | 558 | 163 |
 
-The first is within the 96 MiB that scratch files always have. With only the smaller packs and without the rule for searches, the second had read 55,000 MiB when it was stopped.
+Git's history in one push, of 337 MiB, whose server was killed at once, had a limit of 33, and the folder reached 28. Its pack is left as it is, with no graph, so each `gc` reads its trees.
+That read 1,900 to 2,010 MiB. The lasting overflow, which the table lacks, took it to 1,162, and to 546 with `--memory 4GiB`.
+
+The table's first is within the 96 MiB that scratch files always have. With only the smaller packs and without the rule for searches, the second had read 55,000 MiB when it was stopped.
 
 ## What it costs
 
