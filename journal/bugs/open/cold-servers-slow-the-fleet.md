@@ -12,4 +12,5 @@
   The other machines' p99 for a small post or pack was 1.6 s, against 0.7 on 81d06a91 under a lighter load. So we compared the builds in the simulated fleet: 54 servers on six links, one store's link, a history of real shape and 300 MiB, and 34 pushes a second.
   In two restarts each, nothing failed. The small loops' p99 was 361 and 350 ms on 81d06a91, and **299 and 293** with the keepers and the priming. So both stay. They read more of the packs from the store: 11 and 12 MB a second, against 7 and 10.
   That fleet charges nothing for computing, and its history is a hundredth of the real one. Only the two builds in turn, on quiet hosts, can rule out a cost there.
+  On five cores its fake clock stopped in 4 of 11 starts, as one worker of a push waited for another on `Ticket.asking`. With `GOMAXPROCS=12` it did not.
 - **Test:** None shows what is left, since it needs hundreds of machines. The fix has `TestOnlyABusyServerOfManyBuildsACopy`, `TestBulkInALargeZoneFillsALinkButNotItsQueue`, `TestNewServerOfALargeFleetOpensItsBusyRepositoriesFirst`, `TestNewServerIsNotReadyWhileItsHashTablesAreStillComing`, `TestFirstRequestOfANewServerBorrowsOnOpenConnections`, `TestRestartedPeerIsGreetedWithItsNewKey`, `TestKeysOfALargeZoneAreReadAheadOnceForEachRun` and `TestRequestsBorrowThroughoutARestartOfAllWithEmptyDisks`. The simulated fleet shows it with a real history, `-stores 1` and the story `kill`.
