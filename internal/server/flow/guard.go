@@ -250,10 +250,19 @@ func (a answer) WriteHeader(status int) {
 	if status >= http.StatusMultipleChoices && !a.body.nearsEnd.Load() {
 		a.Header().Set("Connection", "close")
 	}
+	a.announceCut()
 	a.ResponseWriter.WriteHeader(status)
 }
 
+// announceCut does the same for any answer of a request that has been cut off. Git's refusals have status 200.
+func (a answer) announceCut() {
+	if a.ticket.ctx.Err() != nil && a.ticket.traffic.sent == 0 {
+		a.Header().Set("Connection", "close")
+	}
+}
+
 func (a answer) Write(p []byte) (total int, err error) {
+	a.announceCut()
 	if len(p) <= freeWriteBytes {
 		return a.ResponseWriter.Write(p)
 	}
@@ -282,6 +291,7 @@ func (a answer) Write(p []byte) (total int, err error) {
 
 // FlushError is what an [http.ResponseController] calls.
 func (a answer) FlushError() error {
+	a.announceCut()
 	defer a.ticket.conn.uncork()
 	return http.NewResponseController(a.ResponseWriter).Flush()
 }

@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -153,6 +155,25 @@ func TestMemoryForABodyThatDoesNotComeIsTakenBack(t *testing.T) {
 		r.expectResult("another request", r.start(func() error { return other.Reserve("answer", smallBytes) })(), nil)
 		if cut := countCut(silent...); cut > 0 {
 			t.Errorf("%d were cut off for memory that they did not use", cut)
+		}
+	})
+}
+
+func TestSenderThatIsCutOffIsToldSoAndThatItsConnectionEnds(t *testing.T) {
+	onSite(t, func(s *site) {
+		sender := s.begin("read", "Content-Length: 1000")
+		s.mu.Lock()
+		for _, ticket := range slices.Collect(s.root.tickets()) {
+			ticket.cutLocked("memory")
+		}
+		s.mu.Unlock()
+		response, err := http.ReadResponse(sender.in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusTeapot || !response.Close {
+			t.Errorf("got status %d, and that the connection ends: %t", response.StatusCode, response.Close)
 		}
 	})
 }
