@@ -50,6 +50,7 @@ type ledger struct {
 	lastCalm, lastBusy time.Duration
 	// overloadedUntil is burstBacklog after one was turned away for lack of processors.
 	overloadedUntil time.Duration
+	surge           surge
 }
 
 func (l *ledger) queue(change int) {
@@ -176,6 +177,10 @@ func (c *Controller) refusesLocked(t *Ticket, stage Stage, ofLog credit.Credit, 
 	if stage == ContinuesPush {
 		earned *= listedFactor
 	}
+	isShort := earned < credit.Full
+	if !t.followsListing {
+		earned = min(earned, c.surgeCreditLocked())
+	}
 	if earned >= credit.Full || t.account.isBelowShare(c.standingCredit()) {
 		return false
 	}
@@ -189,6 +194,9 @@ func (c *Controller) refusesLocked(t *Ticket, stage Stage, ofLog credit.Credit, 
 	if own < credit.Full {
 		l.noteRefusal()
 	}
+	if isShort {
+		l.surge.noteRefusal()
+	}
 	c.refusingUntil.Store(int64(now() + burstBacklog))
 	c.refusedPushes.Inc()
 	return true
@@ -200,6 +208,7 @@ func (t *Ticket) endPushLocked() {
 		t.c.ledger.noteEnd()
 	}
 	if t.isPush || t.isLargePush {
+		t.c.ledger.surge.noteEnd()
 		t.countPushingLocked(-1)
 	}
 	t.isPush, t.isLargePush = false, false

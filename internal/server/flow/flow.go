@@ -4,7 +4,7 @@
 //
 //	processors, calls to the bucket, revocations   are taken in turns     queue.go, triage.go
 //	new operations                                 wait, or are refused   entrance.go
-//	small pushes                                   begin on credit        credit.go, early.go
+//	small pushes                                   begin on credit        credit.go, surge.go, early.go
 //	memory, temporary files, sockets               are reserved           pool.go, expect.go
 //	the link                                       is kept from filling   link.go
 //	the real heap                                  is watched             heap.go

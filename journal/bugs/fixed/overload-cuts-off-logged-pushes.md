@@ -15,6 +15,8 @@
   - Those pushes go in turn, as only those of over 256 refs did, and their line has a credit.
   - A push waits for its small memory before it begins, and that line has a credit. One that is cut off while it is sending is told why.
 - **Wrong guess:** That sparing until the verdict was enough. Eight of 9,686 were still broken, between the verdict and the end of a long report.
+- **A fault of the fix:** A refusal of Git's has status 200, so one that was cut off did not say that its connection would close, and the next push on that was broken. `TestSenderThatIsCutOffIsToldSoAndThatItsConnectionEnds` shows that.
+- **Figures:** [Before and after.](../../measurements/overloads-on-six-cores.md)
 - **Test:** `TestFullHeapCutsOffNoPushThatAwaitsItsVerdict`, `TestFullPoolCutsOffNoPushThatAwaitsItsVerdictAndServesOthers` and `TestOverloadOfLargePushesIsRefusedBeforeAnyBegins` in `flow`.
   `TestPushesOfManyRefsAreRefusedBeforeTheyFillTheMemory`, `TestReplicaThatLagsByManyRefsLosesItsCredit`, `TestLineOfPushesOfManyRefsHasACredit` and `TestEntryIsSparedOnceSentAndNotSentOnceCutOff` in `replica`.
 - **Cost:** More checkpoints while pushes have many refs: one for each 90,000 updates and GiB of memory, at most once a second. A server of 256 MiB refuses a second push of 250,000 refs if the first has no checkpoint after 6 s.

@@ -15,7 +15,9 @@
   [That is fixed,](../fixed/slow-replica-leaves-outcomes-unknown.md) and so are [most late refusals.](../../decisions/what-an-overload-costs.md) The lower rate is left, and a storm of handshakes.
 - **With those fixes,** [ten minutes at 20,000 a second still left 950 unknown,](../../measurements/where-the-time-goes.md#thousands-of-pushes) in one stall. When some of a bucket's stores seem to have filled, pushes were not refused, and 532,074 were unknown. The peak of four servers may also have fallen.
 - **At format 10,** [four servers took 6,000 of 37,200 a second](../../measurements/the-tail-at-full-size.md#at-the-limits), where they had taken 7,000 of 12,400. On 400, an overload [drew a storm on a slow store](../fixed/slow-store-draws-a-storm.md).
-- **Test:** `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
+- **Third fix:** 2027-01-10. With 2,000 repositories and clients that repeat after 100 ms, each moment of full credit let in a thousand pushes a server, and 1,127 outcomes were unknown in two minutes. In a lasting overload the pushes in progress now have a credit too.
+  [That left none in 70 s,](../../measurements/overloads-on-six-cores.md) but a host that takes away most of the processors still left some. With clients that repeat, the rate that is accepted falls as the run goes on.
+- **Test:** `TestMomentOfFullCreditInAnOverloadLetsInNoCrowd` in `flow`; `TestCommitterThatIsShortOfProcessorsIsNotLeft`, `TestOnsetOfAnOverloadMakesNoRival` and `TestCommitterThatFallsBehindIsKeptBusyAndItsWaitsShort` in `commit`; `TestOverloadKeepsTheProcessorsBusyAndItsWaitsShort` and `TestRefusedPostKeepsItsConnection` in `flow`.
   `TestServerThatStallsLearnsItsVerdictFromTheCommitter` in `server` is expected to fail: a receiver whose store stalls leaves an outcome unknown that its committer knows.
   The committer's word would not do, since it may use another store: no push is acknowledged until its own server has seen it in the bucket. A server that lags now [leaves its balancer](../fixed/starved-server-stays-ready.md), so only the pushes of its first seconds are at risk.
   No test shows the lower rate, since a fake clock charges nothing for a refusal.
