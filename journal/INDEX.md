@@ -81,6 +81,7 @@
 1. [The full size, rehearsed on one machine](measurements/full-size-rehearsal.md)
 1. [The full size](measurements/full-size.md)
 1. [Three million idle repositories](measurements/long-tail.md)
+1. [Overloads of four shapes on six cores](measurements/overloads-on-six-cores.md)
 1. [The tail at full size](measurements/the-tail-at-full-size.md)
 1. [Where the time goes at full size](measurements/where-the-time-goes.md)
 
@@ -229,7 +230,6 @@
 1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md) (partly fixed)
-1. [Git never waits and repeats a push that is over a rate](bugs/open/limited-push-is-never-retried.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
@@ -965,6 +965,7 @@
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Pushes by libgit2 and go-git failed behind nginx with a prefix and no header](bugs/fixed/libgit2-fails-behind-plain-nginx.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
+1. [Git never waited and repeated a push that was over a rate](bugs/fixed/limited-push-is-never-retried.md)
 1. [One plain push could make every gc fail](bugs/fixed/linear-push-stops-gc.md)
 1. [Clones were held to a tenth of an idle server's link](bugs/fixed/link-held-at-its-floor.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)
