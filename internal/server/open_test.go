@@ -199,4 +199,3 @@ func TestLFSUploadThatTheStoreHasDroppedIsNotAcknowledged(t *testing.T) {
 		t.Errorf("the upload succeeded, and then: %v", downloading)
 	}
 }
-
