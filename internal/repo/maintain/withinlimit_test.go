@@ -39,7 +39,7 @@ func (w *world) gcOnATenth() (*server, Report) {
 const tenthCommits, tenthFileBytes = 1600, 40 << 10
 
 func TestGCCutsUpAPackThatOutgrowsTheCache(t *testing.T) {
-	t.Parallel()
+	long(t)
 	inWorld(t, func(w *world) {
 		writer, all := w.start(), chain(git.ID{}, tenthCommits, tenthFileBytes)
 		tip, garbage := all.id, adding(blob(-1, 100), all.id)
@@ -58,7 +58,7 @@ func TestGCCutsUpAPackThatOutgrowsTheCache(t *testing.T) {
 }
 
 func TestSegmentsFitTheCache(t *testing.T) {
-	t.Parallel()
+	long(t)
 	inWorld(t, func(w *world) {
 		var tip git.ID
 		writer := w.start()
