@@ -71,3 +71,17 @@ func TestOverloadOfLongRequestsOfManyTokensFinishesWhatItCan(t *testing.T) {
 	finished := overloadWithCheckouts(t, func(i int) string { return fmt.Sprint("acme/ci/", i) })
 	knownbug.ShowsIf(t, "overload-of-long-requests-finishes-few", finished < checkouts/3, fmt.Sprintf("of %d, %d were finished, with time for half", checkouts, finished))
 }
+
+// The clock moves only if both goroutines wait in a way that it knows of.
+func TestGoroutinesOfOneRequestShareItsWaitForATurn(t *testing.T) {
+	onRig(t, func(r *rig) {
+		first, wide := r.request("a"), r.request("b")
+		r.expectResult("the first turn", first.Work(0), nil)
+		one, other := r.start(func() error { return wide.Work(0) }), r.start(func() error { return wide.Work(0) })
+		r.expectResult("while the processor is taken", other(), errWaiting)
+		first.Pause()
+		r.pass(slice / 2)
+		r.expectResult("one goroutine", one(), nil)
+		r.expectResult("the other", other(), nil)
+	})
+}

@@ -41,9 +41,7 @@ type Ticket struct {
 	timeline *phase.Timeline
 	// sliceEnds is when Work has to ask again.
 	sliceEnds atomic.Int64
-	// asking lets one goroutine at a time wait for the request's turn.
-	asking  sync.Mutex
-	traffic traffic
+	traffic   traffic
 	// countsOwnBody is set once [cost.KeptBody] has been released.
 	countsOwnBody atomic.Bool
 
@@ -54,6 +52,9 @@ type Ticket struct {
 	cut, peer bool
 	// isPush says that it is a small push in progress, and isLargePush any other.
 	isPush, isLargePush bool
+	// isAsking lets one goroutine at a time wait for the request's turn, and the others for asked. A wait for a mutex would stop a fake clock.
+	isAsking bool
+	asked    sync.Cond
 	// isChosen says that a [triage] means to finish it.
 	isChosen bool
 	// expectedBytes is the least that it holds of small memory, beside connBytes.
@@ -125,13 +126,22 @@ func (t *Ticket) work(handicap, maxWait, long time.Duration) error {
 
 // workUnless gives up the wait for a processor if ctx ends.
 func (t *Ticket) workUnless(ctx context.Context, handicap, maxWait, long time.Duration) error {
-	t.asking.Lock()
-	defer t.asking.Unlock()
+	t.c.mu.Lock()
+	defer t.c.mu.Unlock()
+	if t.asked.L == nil {
+		t.asked.L = &t.c.mu
+	}
+	for t.isAsking {
+		t.asked.Wait()
+	}
 	if long < slice && now() < time.Duration(t.sliceEnds.Load()) {
 		return nil // Another goroutine of the request has asked.
 	}
-	t.c.mu.Lock()
-	defer t.c.mu.Unlock()
+	t.isAsking = true
+	defer func() {
+		t.isAsking = false
+		t.asked.Broadcast()
+	}()
 	t.pauseLocked()
 	var step *turn
 	rank := t.used[processors] + handicap
