@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kedge.dev/kedge/internal/base/cost"
@@ -64,6 +65,7 @@ type Monitor struct {
 	inner     *hedger
 	throttles throttles
 	backlog   backlog
+	failures  atomic.Int64
 
 	mu    sync.Mutex
 	waits map[*wait]struct{}
@@ -391,12 +393,14 @@ func (m *Monitor) call(ctx context.Context, name, key string, send func(context.
 		return err
 	}
 	defer leave()
+	sent := time.Now()
 	err = send(ctx)
 	cutOff := errors.Is(context.Cause(ctx), ErrUnavailable) && !IsAnswer(err)
 	if cutOff && !errors.Is(err, ErrUnavailable) {
 		err = ErrUnavailable
 	}
 	m.note(err)
+	m.countFailure(sent, err)
 	return err
 }
 

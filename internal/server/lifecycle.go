@@ -16,6 +16,7 @@ import (
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
+	"kedge.dev/kedge/internal/server/duty"
 	"kedge.dev/kedge/internal/server/flow"
 )
 
@@ -118,11 +119,13 @@ func (s *server) untilStorageAnswers(ctx context.Context, step func() error) err
 // The disk is tested at one in diskWatchGaps of the looks at storage.
 const diskWatchGaps = 3
 
-// watchStorage keeps the server out of its peers' rankings while it cannot reach
-// the bucket, or its disk would fail a job. It returns when ctx ends, serving fails or the server must start again.
+// watchStorage keeps the server out of its peers' rankings while it cannot reach the bucket, or use it
+// as they can, or its disk would fail a job. It returns when ctx ends, serving fails or the server must start again.
 func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 	ticker := time.NewTicker(watchGap)
 	defer ticker.Stop()
+	fitness := duty.Watch(s.bucket, s.cluster, s.Log)
+	defer fitness.Close()
 	for ticks, astray, diskFault := 0, false, ""; ; ticks++ {
 		select {
 		case <-ctx.Done():
@@ -138,7 +141,7 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 			diskFault = s.diskFault()
 		}
 		// Storage is only asked after it has failed, so an idle server is silent.
-		s.cluster.SetReady(diskFault == "" && (!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil))
+		s.cluster.SetReady(diskFault == "" && !fitness.StandsAside() && (!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil))
 		if s.pinned.Astray() && !astray && !s.fence.Stopped() {
 			s.Log.Error(otherStore)
 		}

@@ -8,3 +8,5 @@
 - **Fix:** A server that has failed at them passes them to the next in rank, twice at most.
 - **Cost:** Each step of such a queue first waits for the broken server to fail, which can take 12 s. A landing that no server can make is tried by three.
 - **Test:** `TestAQueueMovesWhileAServerCannotWrite` in `api`.
+
+That fix has been [replaced](server-that-cannot-write-keeps-every-fork.md).
