@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"internal/server", "internal/admin", "internal/clone"},
 	{"internal/server/api", "internal/server/console", "internal/server/lfs", "internal/server/smarthttp"},
 	{"internal/bucketcopy", "internal/server/webhook", "internal/server/revocation"},
-	{"internal/server/flow", "internal/server/reply", "internal/server/tracing"},
+	{"internal/server/duty", "internal/server/flow", "internal/server/reply", "internal/server/tracing"},
 	{"internal/repo/browse", "internal/repo/maintain", "internal/repo/rescue", "internal/repo/usage"},
 	{"internal/repo/verify"},
 	{"internal/repo/derive", "internal/repo/fork"},
