@@ -42,6 +42,8 @@ type Error struct {
 	Suspended bool `json:"suspended,omitempty"`
 	// Source is the commit that an overtaken merge's source had at that position.
 	Source string `json:"source,omitempty"`
+	// Next is the "after" with which to go on, if the request has checked only a page of what it must.
+	Next string `json:"next,omitempty"`
 	// Cause is the refusal that the client got, if it says "unknown_outcome" because that did not settle the call.
 	Cause *Error `json:"-"`
 }

@@ -44,6 +44,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	c.onlyReads = true
 	query := client.AuditQuery{Ref: c.Ref, Actor: c.Actor, From: time.Time(c.From)}.Values()
 	return c.with(ctx, func(r *admin.Remote) error {
+		shown := 0
 		for more := true; more; {
 			page, err := client.Call[api.Audit](ctx, (*client.Client)(&r.Client), http.MethodGet, "repos/"+string(c.Repo)+"/audit", query, nil)
 			for i := 0; i < len(page.Events) && err == nil; i++ {
@@ -53,7 +54,10 @@ func (c *auditCommand) Run(ctx context.Context) error {
 				return err
 			}
 			query.Set("after", page.Next)
-			more = page.Next != ""
+			more, shown = page.Next != "", shown+len(page.Events)
+		}
+		if shown == 0 {
+			return explainNoEvents(ctx, r, c.Repo, c.Ref)
 		}
 		return nil
 	})

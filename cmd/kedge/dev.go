@@ -36,6 +36,7 @@ func (*devCommand) Help() string {
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
+	c.warn()
 	executable, err := os.Executable()
 	if err != nil {
 		return err

@@ -151,7 +151,11 @@ func (c *candidatesCommand) Run(ctx context.Context) error {
 			commits, after, err = publicClient(r).Candidates(ctx, string(c.Repo), c.Branch, after)
 			return err
 		}
-		for err := read(); ; err = admin.Outlast(ctx, progress, read) {
+		err := read()
+		if err == nil && len(commits) == 0 {
+			err = explainNoCandidates(ctx, r, c.Repo, c.Branch)
+		}
+		for ; ; err = admin.Outlast(ctx, progress, read) {
 			for i := 0; i < len(commits) && err == nil; i++ {
 				err = c.print(map[string]string{"commit": commits[i]}, "%s", commits[i])
 			}

@@ -40,9 +40,15 @@ func (c *logCommand) Run(ctx context.Context) error {
 	}
 	o := admin.LogOptions{Repo: wal.Repo(c.Repo), Ref: c.Ref, Since: c.Since, Limit: c.Limit, Follow: c.Follow, Progress: progress}
 	return c.with(ctx, func(r *admin.Remote) error {
-		err := r.Log(ctx, o, func(e browse.Event) error { return c.print(e, "%s", describeEvent(e)) })
+		shown := 0
+		err := r.Log(ctx, o, func(e browse.Event) error {
+			shown++
+			return c.print(e, "%s", describeEvent(e))
+		})
 		if c.Follow && ctx.Err() != nil {
 			return nil
+		} else if err == nil && shown == 0 {
+			return explainNoEvents(ctx, r, c.Repo, c.Ref)
 		}
 		return err
 	})

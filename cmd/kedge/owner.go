@@ -120,7 +120,7 @@ func (c *exportOwnerCommand) Run(ctx context.Context) error {
 type incompleteRepos []string
 
 func (names incompleteRepos) Error() string {
-	return "these exports are incomplete, and each NAME.json says what is left out: " + strings.Join(names, ", ")
+	return "these exports are incomplete, and each NAME.json, or NAME.draft/export.json if a whole one was kept, says what is left out: " + strings.Join(names, ", ")
 }
 
 // ExitCode is that of one such export.

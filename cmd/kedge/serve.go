@@ -30,7 +30,13 @@ const minRetention = 10 * time.Minute
 
 // retiredFlags do nothing. They are taken because scripts that start servers still give them.
 type retiredFlags struct {
-	FullCopies int `hidden:""`
+	FullCopies *int `hidden:""`
+}
+
+func (f retiredFlags) warn() {
+	if f.FullCopies != nil {
+		progress("Warning: --full-copies does nothing, since servers share the blocks of large packs; remove it")
+	}
 }
 
 type serveCommand struct {
@@ -175,6 +181,7 @@ func (c *serveCommand) Validate() error {
 }
 
 func (c *serveCommand) Run(ctx context.Context) (err error) {
+	c.warn()
 	memory := cmp.Or(int64(c.Memory), server.DefaultMemory())
 	if memory < server.MinMemoryBytes {
 		return fmt.Errorf("--memory must be at least %d MiB", server.MinMemoryBytes>>20)

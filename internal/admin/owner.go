@@ -145,19 +145,30 @@ func (r *Remote) DeleteOwner(ctx context.Context, owner string, progress func(st
 		}
 		done.Repositories += len(repos)
 	}
-	err := persist(ctx, progress, func(ctx context.Context) error { return r.deleteSharedHooks(ctx, &done, progress) })
+	checked := map[string]string{}
+	err := persist(ctx, progress, func(ctx context.Context) error { return r.deleteSharedHooks(ctx, &done, checked, progress) })
 	return done, err
 }
 
 // deleteOnceDelivered deletes a shared hook once it has had its last events. It returns false if that takes too long.
-func (r *Remote) deleteOnceDelivered(ctx context.Context, id string, progress func(string)) (bool, error) {
+// Checked has, for each hook, the name up to which it is known to have had them.
+func (r *Remote) deleteOnceDelivered(ctx context.Context, id string, checked map[string]string, progress func(string)) (bool, error) {
 	said, deadline := "", time.Now().Add(maxDeliveryWait)
 	for pause := firstDeliveryPause; ; pause = min(2*pause, maxDeliveryPause) {
-		_, err := client.Call[api.SharedHook](ctx, (*client.Client)(&r.Client), http.MethodDelete, "hooks/"+id, url.Values{"if_delivered": {"true"}}, nil)
+		query := url.Values{"if_delivered": {"true"}}
+		if checked[id] != "" {
+			query.Set("after", checked[id])
+		}
+		_, err := client.Call[api.SharedHook](ctx, (*client.Client)(&r.Client), http.MethodDelete, "hooks/"+id, query, nil)
 		refusal, refused := errors.AsType[*api.Error](err)
 		switch {
 		case !refused || refusal.Refusal().Status != http.StatusConflict:
 			return err == nil, err
+		case refusal.Refusal().Next != "":
+			checked[id] = refusal.Refusal().Next
+			deadline, pause = time.Now().Add(maxDeliveryWait), firstDeliveryPause
+			progress("The webhook " + id + " has had its events up to " + checked[id])
+			continue
 		case time.Now().After(deadline):
 			return false, nil
 		case said == "":
@@ -170,7 +181,7 @@ func (r *Remote) deleteOnceDelivered(ctx context.Context, id string, progress fu
 	}
 }
 
-func (r *Remote) deleteSharedHooks(ctx context.Context, done *DeletedOwner, progress func(string)) error {
+func (r *Remote) deleteSharedHooks(ctx context.Context, done *DeletedOwner, checked map[string]string, progress func(string)) error {
 	k := (*client.Client)(&r.Client)
 	listed, err := client.Call[api.SharedHooks](ctx, k, http.MethodGet, "hooks", nil, nil)
 	done.HooksKept = nil
@@ -178,7 +189,7 @@ func (r *Remote) deleteSharedHooks(ctx context.Context, done *DeletedOwner, prog
 		if hook.Repos != done.Owner+"/*" {
 			continue
 		}
-		if deleted, err := r.deleteOnceDelivered(ctx, hook.ID, progress); err != nil {
+		if deleted, err := r.deleteOnceDelivered(ctx, hook.ID, checked, progress); err != nil {
 			return err
 		} else if !deleted {
 			done.HooksKept = append(done.HooksKept, hook.ID)

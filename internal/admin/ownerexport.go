@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +22,12 @@ import (
 // An owner's export is a folder with NAME.git and NAME.json for each repository. The second is written last, and says that the first is whole.
 // ownerMark and the owner's name make an empty file there, without which nothing in the folder is replaced.
 const ownerMark = "kedge-export-of-"
+
+// draftSuffix ends the folder of an export that has not taken the earlier one's place.
+const draftSuffix = ".draft"
+
+// draftRecord is its NAME.json. That is inside it, since any name beside it could be another repository's.
+const draftRecord = "export.json"
 
 // An export shows its own steps once it has taken quietExport.
 const quietExport = 5 * time.Second
@@ -85,6 +93,9 @@ func (r *Remote) ExportOwner(ctx context.Context, owner, dir string, progress fu
 			return "was exported before", nil
 		case record.Export.LeftOut.Any():
 			done.Incomplete = append(done.Incomplete, string(repo.Name))
+			if strings.HasSuffix(record.Export.Dir, draftSuffix) {
+				return "is exported in part, to " + record.Export.Dir + ", so the earlier export is kept too", nil
+			}
 			return "is exported in part", nil
 		}
 		return "is exported", nil
@@ -132,7 +143,7 @@ func (r *Remote) exportAgain(ctx context.Context, stem string, repo browse.Liste
 		return record, err
 	}
 	record.Settings = described.Settings
-	draft, final := stem+".draft", stem+".git"
+	draft, final := stem+draftSuffix, stem+".git"
 	if err := os.RemoveAll(draft); err != nil {
 		return record, err
 	}
@@ -146,7 +157,9 @@ func (r *Remote) exportAgain(ctx context.Context, stem string, repo browse.Liste
 		return record, err
 	}
 	if _, wasWhole := readRecord(stem); wasWhole && record.Export.LeftOut.Any() {
-		return record, fmt.Errorf("the new export, in %s, is incomplete, so the earlier one is kept too", draft)
+		record.Export.Dir = filepath.Base(draft)
+		data, err := json.MarshalIndent(record, "", "  ")
+		return record, cmp.Or(err, writeSynced(filepath.Join(draft, draftRecord), append(data, '\n')))
 	}
 	record.Export.Dir = filepath.Base(final)
 	data, err := json.MarshalIndent(record, "", "  ")

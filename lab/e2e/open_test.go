@@ -146,20 +146,6 @@ func TestSubmoduleOfABranchIsNotItsParentThoughTheViewHasRefs(t *testing.T) {
 	knownbug.ShowsIf(t, "submodule-gets-its-parent", filledWith == "app", "lib has the files of "+filledWith)
 }
 
-// A test has no name server. So the hook is made while private addresses are allowed, and then meets the same refusal as such a name does.
-func TestCommandsSayThatARefIsNotWhatWasTyped(t *testing.T) {
-	c := start(t, config{})
-	remote := c.Servers[0].Remote("acme/web")
-	seed(t, c, remote, files{"f": "1"}).Git("push", remote, "main:refs/tags/v1")
-	checkSays(t, administer(t, c, "audit", "acme/web", "--ref", "refs/tags/v1"), "v1")
-	for name, command := range map[string]string{"a mistyped branch": "landing candidates acme/web mian", "a tag": "audit acme/web --ref v1"} {
-		t.Run(name, func(t *testing.T) {
-			out, err := c.Kedge(append(strings.Fields(command), "--server", c.Servers[0].URL, "--token", c.Token)...)
-			knownbug.ShowsIf(t, "commands-mislead", out == "" && err == nil, "kedge "+command+" prints nothing, and succeeds")
-		})
-	}
-}
-
 func TestBytesAfterAPackAreIgnoredAsByStockGit(t *testing.T) {
 	c := start(t, config{})
 	s := c.Servers[0]

@@ -110,7 +110,7 @@ var codeText = map[Code]string{
 	ChecksFailed:             "protected ref: the commit has failed a required check",
 	Superseded:               "a later request has changed that since this one was made; read it before you try again",
 	OtherHash:                "one of the repository and the change has the object format sha1, and the other sha256",
-	Queued:                   "protected ref: only the merge queue may write it; land with wait_for_checks, or push to refs/for/BRANCH with -o wait",
+	Queued:                   "protected ref: only the merge queue may write it; have the change wait (-o wait to refs/for/BRANCH, wait_for_checks, or kedge revert --wait); to restore or delete the branch, first turn its queue off",
 	Conflict:                 "the change conflicts with the branch",
 	Unlandable:               "the change cannot be landed",
 	Withdrawn:                "the server could not get to the change; try again shortly",

@@ -149,6 +149,9 @@ func (l *Lander) requestOf(ctx context.Context, repo wal.Repo, w wal.Wait) (Requ
 		},
 		Waits: true, Fork: stored.Fork, undoes: w.Undoes,
 	}
+	if stored.AdministersAll {
+		r.Grant.Owner = ""
+	}
 	ended, err := l.Ended(ctx, r.Grant, stored.Signers, time.UnixMicro(stored.TrustedUnixMicros))
 	if err == nil && ended != "" {
 		err = unlandable("%s", ended)

@@ -49,6 +49,8 @@ type storedOrder struct {
 	Fork    *ForkBranch `cbor:"204,keyasint,omitempty"`
 	// OtherOwners is as in [auth.Grant].
 	OtherOwners []string `cbor:"205,keyasint,omitempty"`
+	// AdministersAll says that no suspension stops the token.
+	AdministersAll bool `cbor:"206,keyasint,omitempty"`
 }
 
 // chargeAndWait is for a landing whose trial has added some bytes, or has found that it has landed.
@@ -79,7 +81,7 @@ func (l *Lander) beginWait(ctx context.Context, t Target, o *order, r Request, w
 		stored.Issued = r.Grant.Issued
 	}
 	if t.Format() >= wal.Format10 {
-		stored.OtherOwners = r.Grant.OtherOwners
+		stored.OtherOwners, stored.AdministersAll = r.Grant.OtherOwners, r.Grant.Administers("*")
 	}
 	order, err := cbor.Marshal(stored)
 	if err != nil {

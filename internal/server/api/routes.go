@@ -94,7 +94,7 @@ var routes = []route{
 	{"DELETE", repoPath + "/hooks/{id}", admin, deleteHook, ""},
 	{"GET", "hooks", anyToken, listSharedHooks, ""},
 	{"POST", "hooks", anyToken, createSharedHook, "since"},
-	{"DELETE", "hooks/{id}", anyToken, deleteSharedHook, "if_delivered"},
+	{"DELETE", "hooks/{id}", anyToken, deleteSharedHook, "if_delivered after limit"},
 
 	{"POST", "tokens", anyToken, mintToken, ""},
 	{"GET", "tokens/self", anyToken, describeToken, ""},

@@ -159,9 +159,13 @@ func checkDelivered(x *exchange, h SharedHook) error {
 		return err
 	}
 	cost.Of(x.ctx).Pause()
-	err := webhook.CheckDelivered(cost.With(x.ctx, cost.Free{}), x.Bucket, x.Gate.Replicas, h.Repos, h.ID)
+	next, err := webhook.CheckDelivered(cost.With(x.ctx, cost.Free{}), x.Bucket, x.Gate.Replicas, h.Repos, h.ID, x.query.Get("after"), x.limit())
 	if _, isBehind := errors.AsType[webhook.Undelivered](err); isBehind {
 		return problem(http.StatusConflict, "%v", err)
+	} else if err == nil && next != "" {
+		unfinished := problem(http.StatusConflict, "the hook has had all events of the repositories up to %s; give that as after, to go on", next)
+		unfinished.Next = next
+		return unfinished
 	}
 	return err
 }

@@ -17,29 +17,23 @@ type Undelivered wal.Repo
 
 func (u Undelivered) Error() string { return "the hook has yet to be given events of " + string(u) }
 
-// CheckDelivered fails with an [Undelivered] unless a shared hook has been given every event that was logged before the call.
-func CheckDelivered(ctx context.Context, b bucket.Bucket, replicas *propose.Set, repos, id string) error {
+// CheckDelivered fails with an [Undelivered] unless a shared hook has been given every event that was logged before the call,
+// in the next limit repositories after a name. If more follow, it returns the name after which to go on.
+func CheckDelivered(ctx context.Context, b bucket.Bucket, replicas *propose.Set, repos, id, after string, limit int) (next string, _ error) {
+	indexes, err := b.List(ctx, wal.IndexPrefix+strings.TrimSuffix(repos, "*"), wal.IndexPrefix+after, limit+1)
+	if err != nil {
+		return "", err
+	} else if len(indexes) > limit {
+		indexes, next = indexes[:limit], strings.TrimPrefix(indexes[limit-1].Key, wal.IndexPrefix)
+	}
 	checks, checking := errgroup.WithContext(ctx)
 	checks.SetLimit(patrolChecks)
-	for index, err := range bucket.Objects(checking, b, wal.IndexPrefix+strings.TrimSuffix(repos, "*"), "") {
-		checks.Go(func() error {
-			if err != nil {
-				return err
-			}
-			repo, err := wal.ParseRepo(strings.TrimPrefix(index.Key, wal.IndexPrefix))
-			if err != nil || repo.Reserved() {
-				return nil
-			}
-			return checkDelivered(checking, replicas, repo, id)
-		})
-		if err != nil || checking.Err() != nil {
-			break
+	for _, index := range indexes {
+		if repo, err := wal.ParseRepo(strings.TrimPrefix(index.Key, wal.IndexPrefix)); err == nil && !repo.Reserved() {
+			checks.Go(func() error { return checkDelivered(checking, replicas, repo, id) })
 		}
 	}
-	if err := checks.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return next, checks.Wait()
 }
 
 func checkDelivered(ctx context.Context, replicas *propose.Set, repo wal.Repo, id string) error {
