@@ -214,7 +214,6 @@
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
 1. [A collection can take a commit that a push was just shown](bugs/open/collected-base-among-many-refs.md)
-1. [Several commands say nothing of a mistake, or give advice that fails](bugs/open/commands-mislead.md)
 1. [The console shows a commit of `main` as yet to land there](bugs/open/console-calls-a-landed-commit-pending.md)
 1. [Several pages of the console mislead](bugs/open/console-misleads.md)
 1. [On a phone, the console hides or clips parts of a page](bugs/open/console-on-a-phone.md)
@@ -860,6 +859,7 @@
 1. [A collection took a commit that a push had just been shown](bugs/fixed/collected-base-fails-a-push.md)
 1. [Collections in quick succession starved a fork](bugs/fixed/collections-starve-a-slow-fork.md)
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
+1. [Several commands said nothing of a mistake, or gave advice that failed](bugs/fixed/commands-mislead.md)
 1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
 1. [The console hid things that a reviewer needs](bugs/fixed/console-hides-what-a-reviewer-needs.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
@@ -1007,6 +1007,7 @@
 1. [Seven things misled an operator](bugs/fixed/operator-is-misled.md)
 1. [An overload cut off pushes that were already logged](bugs/fixed/overload-cuts-off-logged-pushes.md)
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/fixed/overload-slows-the-failover.md)
+1. [`owner delete` read all of an owner's logs in one silent request](bugs/fixed/owner-delete-scans-in-one-request.md)
 1. [Git's requests for the owner `peer` were taken for calls between servers](bugs/fixed/owner-named-peer.md)
 1. [A file that only the parent has lost stops all its forks](bugs/fixed/parents-loss-stops-forks.md)
 1. [When part of the store is full, no push is refused](bugs/fixed/part-of-the-store-is-full.md)
@@ -1112,6 +1113,7 @@
 1. [The refusal of a streamed request was destroyed by a reset](bugs/fixed/streamed-refusal-becomes-502.md)
 1. [A request failed with its check of `cluster/id`, though later checks had passed](bugs/fixed/stuck-check-of-the-store.md)
 1. [A token whose subject has `<` could not commit or land](bugs/fixed/subject-is-no-name.md)
+1. [An administrator could not change a suspended owner's queued branch](bugs/fixed/suspension-drops-an-administrators-wait.md)
 1. [An administrator could not clone a suspended owner's public repository](bugs/fixed/suspension-shuts-out-the-administrator.md)
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
