@@ -284,10 +284,10 @@ func TestNoServerLeavesTheRanksWhenTheStoreFailsAllAlike(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startDutyFleet(t)
 		f.do("PUT", "repos/acme/web", "")
-		for _, lasts := range []time.Duration{2, 5, 7, 11, 13, 17, 40} {
+		for _, lasts := range []int{2, 5, 7, 11, 13, 17, 40} {
 			f.strike(dutyServers, storeFaults["writes hang"].hook)
-			healed := time.AfterFunc(lasts*time.Second, func() { f.strike(dutyServers, nil) })
-			for !f.succeeds("POST", "repos/acme/web/commits", commitOf(fmt.Sprint("after", int(lasts)))) {
+			healed := time.AfterFunc(time.Duration(lasts)*time.Second, func() { f.strike(dutyServers, nil) })
+			for !f.succeeds("POST", "repos/acme/web/commits", commitOf(fmt.Sprint("after", lasts))) {
 				time.Sleep(time.Second)
 			}
 			healed.Stop()
