@@ -43,16 +43,42 @@ func (p *Proposer) Upload(ctx context.Context, u Upload) error {
 
 // UploadAgain follows any error from [Proposer.Submit], for each file that was uploaded for the entry. See [fence.Fence.PutBack].
 func (p *Proposer) UploadAgain(ctx context.Context, cause error, link bucket.Link, content *scratch.Spool) {
-	if errors.Is(cause, replica.ErrUnknown) {
+	p.putBack(ctx, cause, wal.OwnFile{Link: link, Content: content})
+}
+
+func (p *Proposer) putBack(ctx context.Context, cause error, files ...wal.OwnFile) {
+	if !errors.Is(cause, replica.ErrUnknown) {
+		return
+	}
+	for _, f := range files {
 		// If this fails, the file is reported as lost.
 		_ = scratch.Guard(func() error {
-			return fence.Of(p.set.storage).PutBack(ctx, p.Repo(), replica.CauseOf(cause), link.Key, content, link.Size)
+			return fence.Of(p.set.storage).PutBack(ctx, p.Repo(), replica.CauseOf(cause), f.Link.Key, f.Content, f.Link.Size)
 		})
 	}
 }
 
 // maxLooks bounds the files that one change looks for at once.
 const maxLooks = 32
+
+// Missing returns the files that the bucket lacks. It precedes a change that puts them in the place of others: if the writer
+// died before the look that follows its swap, nobody could store one again.
+func (p *Proposer) Missing(ctx context.Context, links []bucket.Link) ([]bucket.Link, error) {
+	var looks errgroup.Group
+	looks.SetLimit(maxLooks)
+	missing := make([]bucket.Link, len(links))
+	for i, link := range links {
+		looks.Go(guard.Func(func() error {
+			err := bucket.Look(ctx, p.set.storage, link.Key, bucket.HedgeIf(true))
+			if errors.Is(err, bucket.ErrNotFound) {
+				missing[i], err = link, nil
+			}
+			return err
+		}))
+	}
+	err := looks.Wait()
+	return slices.DeleteFunc(missing, func(link bucket.Link) bool { return link.Key == "" }), err
+}
 
 // lookFor fails, and holds the repository, if the store has dropped a file that was uploaded for a change which has applied. A bucket that
 // is rolled back between the upload and the swap may have the same index, so nothing else would show it. An empty key is only written again.

@@ -81,6 +81,7 @@ func (p *Proposer) Submit(ctx context.Context, s Submission) (wal.Verdict, error
 			return wal.Verdict{}, err
 		}
 		verdict, err := p.log(ctx, base, e, proposal)
+		p.putBack(ctx, err, e.Own...)
 		if err != nil || verdict.Code != wal.Void || stamps == maxStamps {
 			return verdict, err
 		}

@@ -27,7 +27,7 @@ A command waits for its looks, since it is about to exit.
 
 **A sound store is never held.** A miss counts only if a second read misses too, and an index that is read after that still leads to the file. Any other failure of a look proves nothing.
 
-Packs and tables are too large to keep. Their proposer looks for one byte of each before it answers, as it did for a push's pack. Upkeep cannot store them again, but the hold stops the sweep of what they replaced.
+The proposer of a pack or a table looks for one byte of it before it answers, as it did for a push's pack. At first upkeep only held the repository then, which kept the replaced files. [That was not enough](../bugs/fixed/dropped-repack-loses-intact-pushes.md): it now looks before the swap too, and keeps the bytes until the second look.
 
 A fork's pins are read beside each push's commit, all at once. Pushes within 100 ms share a check. After a slower commit another check follows the answer.
 
@@ -42,7 +42,7 @@ These are counts of requests, from tests with a fake clock. Nothing was timed on
 | reads for each page, and each record that a receiver stores | 0 | 1 |
 | reads of a quiet push, with its upkeep | under 5.6 | 6.25 |
 | reads of pins for a later push to a fork, for each membership | 0 | 2 |
-| reads for each file of a restore, a repack, a seal or a checkpoint | 0 | 1 |
+| reads for each file of a restore, a repack, a seal or a checkpoint | 0 | 1, and 2 in upkeep |
 | waits in series for a push | | no more |
 | waits in series for a restore, a step of upkeep, an LFS upload, or a command's change | | one read more |
 

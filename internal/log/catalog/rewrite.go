@@ -57,12 +57,14 @@ func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteL
 	c := s.LineageToPush()[0].LFS
 	r.Old = c.TableKeys()
 	r.Absorbed = uint32(len(c.Recent))
+	e := wal.Entry{RewriteLFS: r}
 	for part := range slices.Chunk(keys, maxTableKeys) {
 		table, data := wal.NewLFSTable(s.Repo.NewKey(s.Generation, wal.KindLFSTable), part)
 		if err := b.Put(ctx, table.Link.Key, bytes.NewReader(data), table.Link.Size); err != nil {
 			return wal.Entry{}, fmt.Errorf("store a table of LFS objects: %w", err)
 		}
 		r.New = append(r.New, table)
+		e.Own = append(e.Own, wal.OwnFile{Link: table.Link, Content: bytes.NewReader(data)})
 	}
-	return wal.Entry{RewriteLFS: r}, nil
+	return e, nil
 }

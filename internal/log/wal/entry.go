@@ -125,6 +125,8 @@ type Entry struct {
 	Inline []byte `cbor:"-"`
 	// Stored has the keys that were written for it, and that its other fields do not show to be new. It is not logged.
 	Stored []string `cbor:"-"`
+	// Own has the files that were written for it, and whose bytes last until its verdict. It is not logged.
+	Own []OwnFile `cbor:"-"`
 	// Appendix, unless nil, has that pack instead, and Prefixes is then its [pack.File.AppendPrefixes].
 	Appendix *Appendix `cbor:"-"`
 	Prefixes []byte    `cbor:"-"`

@@ -68,6 +68,12 @@ func (s *State) PackLinks() (links []bucket.Link) {
 	return links
 }
 
+// An OwnFile is one whose writer still has its bytes, and so can store it again if the store drops it.
+type OwnFile struct {
+	Link    bucket.Link
+	Content io.ReaderAt
+}
+
 // KindOf returns the kind of file that a key of the log names.
 func KindOf(key string) Kind { return Kind(key[strings.LastIndexByte(key, '.')+1:]) }
 

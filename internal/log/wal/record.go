@@ -92,15 +92,15 @@ func newProposal(e *Entry, data []byte) Proposal {
 	}
 	records := slices.DeleteFunc(slices.Clone(e.Needs), func(key string) bool { return KindOf(key) != KindRecord })
 	return Proposal{
-		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Uploads: e.uploads(), RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
+		ID: e.ID, Bytes: data, PackBytes: e.packBytes(), Uploads: e.Uploads(), RecordsToFind: records, IsPush: e.Push != nil, IsFork: e.Fork != nil,
 		Generation: e.Generation, Lead: lead, Barrier: e.closesGeneration(),
 		closes: e.closesGeneration(), publishes: e.publishes(), hooksOrExpiry: e.addsHooksOrExpiry(), after: e.After, skips: e.Skip.by(),
 		leavesAlive: e.Push != nil || e.Create != nil || e.Fork != nil, format: e.Format,
 	}
 }
 
-// uploads leaves out derived files, without which a repository is whole.
-func (e *Entry) uploads() (links []bucket.Link) {
+// Uploads returns the files that were stored for the entry. It leaves out derived files, without which a repository is whole.
+func (e *Entry) Uploads() (links []bucket.Link) {
 	packs := e.Push.packs()
 	switch {
 	case e.Restore != nil:

@@ -6,6 +6,10 @@ import (
 	"slices"
 	"sort"
 
+	"golang.org/x/sync/errgroup"
+
+	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/history"
@@ -46,7 +50,9 @@ func (j *Job) Checkpoint(ctx context.Context, without ...string) error {
 		if snap.Base >= goal {
 			return nil
 		}
-		return checkpointer{j, ctx, snap.State, new([]bucket.Link)}.install(without)
+		c := &checkpointer{Job: j, ctx: ctx, state: snap.State, space: j.NewSpace()}
+		defer c.space.Close()
+		return c.install(without)
 	})
 }
 
@@ -55,18 +61,20 @@ type checkpointer struct {
 	*Job
 	ctx   context.Context
 	state *wal.State
-	// uploads is the files that it has stored so far.
-	uploads *[]bucket.Link
+	space *scratch.Space
+	// own is the files that it has made so far, and unstored those that it has yet to store.
+	own      []wal.OwnFile
+	unstored []func() error
 }
 
-func (c checkpointer) install(without []string) (err error) {
+func (c *checkpointer) install(without []string) (err error) {
 	s := c.state
 	// Without the manifest, nothing else is sure to tell a rescue that some tables are an earlier repository's.
 	if s.Life == wal.Alive && s.Log.Deleted > 0 && s.Base < s.Born {
 		if _, err := bucket.Write(c.ctx, c.Bucket, c.Repo.ErasedKey(), nil); err != nil {
 			return err
 		}
-		*c.uploads = append(*c.uploads, bucket.Link{Key: c.Repo.ErasedKey()})
+		c.own = append(c.own, wal.OwnFile{Link: bucket.Link{Key: c.Repo.ErasedKey()}, Content: scratch.SpoolOf(nil)})
 	}
 	m := &wal.Manifest{Position: s.Position, Facts: s.Facts}
 	if m.Tables, err = c.flushRefs(without); err != nil {
@@ -86,43 +94,61 @@ func (c checkpointer) install(without []string) (err error) {
 			return err
 		}
 	}
+	if err := c.store(); err != nil { // A rescue trusts any manifest that it finds.
+		return err
+	}
 	made, err := s.NewCheckpoint(m, c.write)
+	if err == nil {
+		err = c.store()
+	}
 	if err != nil {
 		return err
 	}
-	installed, err := c.Replica.Install(c.ctx, s, made, *c.uploads...)
+	installed, err := c.Replica.Install(c.ctx, s, made, c.own...)
 	if err == nil && !installed {
 		err = replica.ErrOvertaken
 	}
 	return err
 }
 
-func (c checkpointer) newKey(kind wal.Kind) string {
+func (c *checkpointer) newKey(kind wal.Kind) string {
 	return c.Repo.NewKey(c.state.Generation, kind)
 }
 
-func (c checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
-	return c.upload(kind, scratch.SpoolOf(data))
+func (c *checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
+	return c.add(kind, scratch.SpoolOf(data))
 }
 
-func (c checkpointer) upload(kind wal.Kind, content *scratch.Spool) (bucket.Link, error) {
-	link, err := c.Upload(c.ctx, c.newKey(kind), content)
-	*c.uploads = append(*c.uploads, link)
+func (c *checkpointer) add(kind wal.Kind, content *scratch.Spool) (bucket.Link, error) {
+	link, err := wal.LinkOf(c.newKey(kind), content, content.Len())
+	c.own = append(c.own, wal.OwnFile{Link: link, Content: content})
+	c.unstored = append(c.unstored, func() error { return c.Job.store(c.ctx, link, content) })
 	return link, err
 }
 
-func (c checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, error) {
-	space := c.NewSpace()
-	defer space.Close()
-	table, err := space.Produce(func(w io.Writer, _ *scratch.Space) error { return write(w) })
+// store uploads, side by side, the files that have been added since it was last called.
+func (c *checkpointer) store() error {
+	const atOnce = 8
+	var uploads errgroup.Group
+	uploads.SetLimit(atOnce)
+	cost.Of(c.ctx).Pause()
+	for _, upload := range c.unstored {
+		uploads.Go(guard.Func(upload))
+	}
+	c.unstored = nil
+	return uploads.Wait()
+}
+
+func (c *checkpointer) writeTable(write func(io.Writer) error) (bucket.Link, error) {
+	table, err := c.space.Produce(func(w io.Writer, _ *scratch.Space) error { return write(w) })
 	if err != nil {
 		return bucket.Link{}, err
 	}
-	return c.upload(wal.KindTable, table)
+	return c.add(wal.KindTable, table)
 }
 
 // flushRefs returns tables that hold all the refs.
-func (c checkpointer) flushRefs(without []string) ([]bucket.Link, error) {
+func (c *checkpointer) flushRefs(without []string) ([]bucket.Link, error) {
 	s := c.state
 	all := s.Refs.Dropping(s.HasForgotten)
 	flush := all.Flush
@@ -140,7 +166,7 @@ func (c checkpointer) flushRefs(without []string) ([]bucket.Link, error) {
 }
 
 // flushDeletedRefs returns, for each recoverable repository, tables that hold all its refs.
-func (c checkpointer) flushDeletedRefs() (all [][]bucket.Link, err error) {
+func (c *checkpointer) flushDeletedRefs() (all [][]bucket.Link, err error) {
 	for _, kept := range c.state.DeletedRefs {
 		tables := kept.Tables
 		if kept.Changes != nil && kept.Changes.Changes() > 0 {

@@ -242,13 +242,16 @@ func (j *Job) Propose(ctx context.Context, base *wal.State, e wal.Entry) error {
 	return err
 }
 
-// Submit logs an entry that was prepared from base, and returns its verdict.
+// Submit logs an entry that was prepared from base, and returns its verdict. If a file that was stored for it has gone, it is stale, and is not logged.
 func (j *Job) Submit(ctx context.Context, base *wal.State, e wal.Entry) (wal.Code, error) {
 	e.Actor = Actor
 	if !j.Unasked { // Or whoever has asked would wait for the verdict, and then for the trial before the next attempt.
 		var done func()
 		ctx, done = j.Replicas.WhileWritable(ctx, j.Repo)
 		defer done()
+	}
+	if missing, err := j.Replica.Missing(ctx, e.Uploads()); err != nil || len(missing) > 0 {
+		return wal.Stale, err
 	}
 	verdict, err := j.Replica.Propose(ctx, base, e)
 	return verdict.Code, err
@@ -283,12 +286,16 @@ func (j *Job) Upload(ctx context.Context, key string, content *scratch.Spool) (b
 	if err != nil {
 		return bucket.Link{}, err
 	}
+	return link, j.store(ctx, link, content)
+}
+
+func (j *Job) store(ctx context.Context, link bucket.Link, content *scratch.Spool) error {
 	if err := j.Replica.Store(ctx, link, content, bucket.BackgroundIf(j.Unasked)); err != nil {
-		return bucket.Link{}, err
+		return err
 	}
 	j.WrittenBytes.Add(link.Size)
 	j.Metrics.WrittenBytes.WithLabelValues(string(j.Task)).Add(float64(link.Size))
-	return link, nil
+	return nil
 }
 
 // NewSource returns a Set for one step.

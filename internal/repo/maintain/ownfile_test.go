@@ -3,7 +3,6 @@ package maintain
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -153,43 +152,6 @@ func TestPackIsPutBackOnlyBehindAStopOrAHoldAndOverNothing(t *testing.T) {
 				w.Errorf("%s: the key has %q", c.name, data)
 			}
 		})
-	}
-}
-
-// Each file that a collection links is dropped in turn, as the store confirms it.
-func TestFileOfUpkeepThatTheStoreDropsHoldsTheRepository(t *testing.T) {
-	kinds := map[wal.Kind]bool{}
-	for nth, dropped := int64(1), true; dropped; nth++ {
-		inWorld(t, func(w *world) {
-			s := w.startWith(func(_ *server, c *replica.Config) { c.Bucket = fence.New(fence.Config{Bucket: c.Bucket}) })
-			first := s.push("main", git.ID{}, adding(blob(1, 100)))
-			s.push("main", first, adding(blob(2, 100), first))
-			var (
-				writes atomic.Int64
-				kind   atomic.Value
-			)
-			s.client.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-				err := apply()
-				required := []wal.Kind{wal.KindPack, wal.KindRecord, wal.KindTable, wal.KindHistory, wal.KindManifest, wal.KindMemory}
-				if call.Op == buckettest.Put && slices.Contains(required, wal.KindOf(call.Key)) && writes.Add(1) == nth {
-					kind.Store(wal.KindOf(call.Key))
-					return w.bucket.Delete(w.Context(), call.Key)
-				}
-				return err
-			})
-			_, err := s.GC(w.Context(), testRepo, Options{}, func(string) {})
-			s.client.Intercept(nil)
-			if dropped = kind.Load() != nil; !dropped {
-				return
-			}
-			kinds[kind.Load().(wal.Kind)] = true
-			if err == nil || !w.isHeld() {
-				w.Errorf("write %d, of a %s, is dropped: the collection gives %v, and the repository is held: %v", nth, kind.Load(), err, w.isHeld())
-			}
-		})
-	}
-	if !kinds[wal.KindPack] || !kinds[wal.KindTable] || !kinds[wal.KindRecord] {
-		t.Errorf("only %v were dropped", kinds)
 	}
 }
 

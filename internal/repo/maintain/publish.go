@@ -177,6 +177,7 @@ func (w *rewriter) upload(ctx context.Context, s *wal.State, e *wal.Entry) (wal.
 		if err := e.AttachTail(out, w.drafts[i].file, w.drafts[i].Spool); err != nil {
 			return 0, err
 		}
+		e.Own = append(e.Own, wal.OwnFile{Link: out.Link, Content: w.drafts[i].Spool})
 	}
 	return wal.Accepted, nil
 }

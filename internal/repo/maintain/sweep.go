@@ -35,6 +35,8 @@ type sweepPlan struct {
 	// open is the first generation that was not closed.
 	open  wal.Generation
 	named map[string]bool
+	// unseen is the files that have taken the place of others, until the sweep has seen them.
+	unseen map[string]bucket.Link
 	// eraseBefore is the first generation whose files cannot have a purged object. Earlier ones are erased, so that no late write brings them back.
 	eraseBefore wal.Generation
 	// skipsMarkers says that the announcements have been dealt with.
@@ -130,6 +132,7 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 	for _, link := range append(needs.Required(), needs.Optional...) {
 		plan.named[link.Key] = true
 	}
+	plan.unseen = restatements(snap.State, needs)
 	plan.lfsBefore = make(map[string]wal.Position)
 	plan.generations = make(map[string]bool)
 	for _, d := range snap.Log.Recoverable {
@@ -308,6 +311,9 @@ func (p *sweepPlan) pagesUnder(ctx context.Context) iter.Seq2[[]bucket.Info, err
 			}
 			if err == nil {
 				err = p.checkStillValid(ctx)
+			}
+			if err == nil {
+				err = p.checkRestated(ctx, page)
 			}
 			if !yield(page, err) {
 				return

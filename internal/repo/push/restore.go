@@ -324,6 +324,11 @@ func (r *restorer) attempt(ctx context.Context, s *replica.Snapshot) (wal.Verdic
 		restore.Backup = r.backup
 	}
 	e := wal.Entry{Restore: restore}
+	for _, u := range []*upload{r.refs, r.ancestors, r.pack} {
+		if u != nil {
+			e.Own = append(e.Own, wal.OwnFile{Link: u.link, Content: u.content})
+		}
+	}
 	if r.pack != nil {
 		restore.Packs = []*wal.Pack{{Link: r.pack.link}}
 		if err := e.AttachTail(restore.Packs[0], r.result.File, r.pack.content); err != nil {
