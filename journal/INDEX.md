@@ -283,6 +283,7 @@
 1. [A late deletion took work that came after its position](bugs/fixed/deletion-ignores-since.md)
 1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/fixed/deletion-outlasts-a-repair.md)
 1. [Pushes were acknowledged on top of a record that the store had dropped](bugs/fixed/dropped-record-is-acknowledged.md)
+1. [One dropped file of upkeep lost pushes whose own files were intact](bugs/fixed/dropped-repack-loses-intact-pushes.md)
 1. [An export or a move leaves dropped values behind, and does not say so](bugs/fixed/dropped-values-left-behind-silently.md)
 1. [The empty file, pushed as a delta, made a repository that nobody could clone](bugs/fixed/empty-file-as-delta.md)
 1. [A swap that linked nothing began a new log over a lost index](bugs/fixed/empty-swap-begins-a-log-over-a-lost-one.md)
