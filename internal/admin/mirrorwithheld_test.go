@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -285,6 +287,28 @@ func TestLFSObjectOfAWithheldValueIsWithheld(t *testing.T) {
 			w.run("verify", "acme/back")
 			check("once the last is pushed again", w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read}), "acme/back", all...)
 		})
+	}
+}
+
+func TestCopyNoticesTheLossOfAWithheldLFSObject(t *testing.T) {
+	w, work := forgetful(t)
+	work.Git("checkout", "-b", "art")
+	work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "logo.txt": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	work.Git("checkout", "main")
+	w.run("mirror", "acme/web", work.Dir)
+	work.Git("branch", "-D", "art")
+	w.run("mirror", "acme/web", work.Dir, "--finish")
+	w.collect("acme/web")
+	store := buckettest.Open(t, w.c.Bucket, "test")
+	objects, err := bucket.ListAll(t.Context(), store, "data/acme/web/lfs/")
+	if err != nil || len(objects) != 1 {
+		t.Fatalf("the LFS objects are %v (%v); want one", objects, err)
+	}
+	if err := store.Delete(t.Context(), objects[0].Key); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := w.c.Kedge("bucket", "copy", w.c.Bucket, "file://"+t.TempDir(), "--work-dir", t.TempDir()); err == nil || !strings.Contains(err.Error(), "lost") {
+		t.Errorf("the copy gives %v; want it to tell of the loss", err)
 	}
 }
 

@@ -73,10 +73,10 @@ func (r *repoCopy) searchPacks(ctx context.Context, s lfsSearch, known map[strin
 				return err
 			}
 		}
-		files, err := snap.Files(ctx, snap.Packs)
+		files, err := snap.FilesWithWithheld(ctx)
 		if err != nil {
 			return err
 		}
-		return search(snap.Packs, files)
+		return search(snap.PacksWithWithheld(), files)
 	})
 }

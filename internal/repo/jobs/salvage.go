@@ -32,21 +32,17 @@ func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.Sta
 	owner := j.NewJob(lineage[0].Repo, 1, nil)
 	defer owner.Close()
 	err = owner.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error {
-		if withheld := snap.WithheldFile(); withheld != nil && snap.Incarnation() == lineage[0].Incarnation {
-			if err := withheld.Open(ctx); err != nil {
-				return err
-			}
-			if err := EachLFSPointerIn(ctx, owner.NewSource([]*pack.File{withheld}), withheld, func(oid string) { pointed[oid] = true }); err != nil {
-				return err
-			}
-		}
-		return owner.EachLFSPointer(ctx, snap, lineage[0].Incarnation, func(oid string) {
+		err := owner.EachLFSPointer(ctx, snap, lineage[0].Incarnation, func(oid string) {
 			pointed[oid] = true
 			if !named[oid] {
 				named[oid] = true
 				keys = append(keys, unstampedLFSKey(s, oid))
 			}
 		})
+		if err != nil || snap.Life != wal.Alive || snap.Incarnation() != lineage[0].Incarnation {
+			return err
+		}
+		return owner.markAgain(ctx, snap, keys, pointed)
 	})
 	// No table has named an upload that was never acknowledged. One that has no pointer cannot need to be confirmed.
 	for i, key := range keys {
@@ -57,6 +53,31 @@ func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.Sta
 	return keys, err
 }
 
+// markAgain begins to withhold each key whose mark may have been lost with its table. The next collection goes on from there.
+func (j *Job) markAgain(ctx context.Context, snap *replica.Snapshot, keys []wal.LFSKey, pointed map[string]bool) error {
+	inherits := slices.ContainsFunc(snap.Descent.Ancestors, func(a wal.Ancestor) bool { return a.Dropped == wal.SomeDropped })
+	if snap.Withheld == nil && !inherits {
+		return nil
+	}
+	listed := map[string]bool{}
+	if err := j.EachListedLFSPointer(ctx, snap, func(oid string) { listed[oid] = true }); err != nil {
+		return err
+	}
+	objects, err := StatLFS(ctx, j.Bucket, keys)
+	for i, o := range objects {
+		mark := wal.LFSMark{Stage: wal.Closing, Depth: snap.ForkDepth(), Size: o.Size, Generation: snap.Generation}
+		switch {
+		case listed[o.OID] || o.Withheld.Stage != wal.Shown:
+		case pointed[o.OID]:
+			keys[i].Withheld = mark
+		case inherits && (o.Repo != snap.Repo || o.Born < snap.OldestLFSFolder()):
+			mark.Depth--
+			keys[i].Withheld = mark
+		}
+	}
+	return err
+}
+
 // unstampedLFSKey is the same in every attempt.
 func unstampedLFSKey(s *wal.State, oid string) wal.LFSKey {
 	key := s.NewLFSKey(oid)
@@ -64,28 +85,38 @@ func unstampedLFSKey(s *wal.State, oid string) wal.LFSKey {
 	return key
 }
 
-// EachLFSPointer calls fn for each pointer that is stored in one of a name's repositories, living or deleted.
+// EachLFSPointer calls fn for each pointer that is stored in one of a name's repositories, living or deleted, withheld or not.
 func (j *Job) EachLFSPointer(ctx context.Context, snap *replica.Snapshot, of wal.Incarnation, fn func(oid string)) error {
-	scan := func(files []*pack.File, _ *refs.Map) error {
-		source := j.NewSource(files)
-		for _, f := range files {
-			if err := EachLFSPointerIn(ctx, source, f, fn); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
 	if i := slices.IndexFunc(snap.Log.Recoverable, func(d wal.DeletedRepo) bool { return d.Fork.Ancestors[0].Incarnation == of }); i >= 0 {
-		return snap.WithDeleted(ctx, i, scan)
+		return snap.WithDeleted(ctx, i, func(files []*pack.File, _ *refs.Map) error { return j.eachLFSPointerAmong(ctx, files, fn) })
 	}
 	if snap.Incarnation() != of {
 		return nil
 	}
+	files, err := snap.FilesWithWithheld(ctx)
+	if err != nil {
+		return err
+	}
+	return j.eachLFSPointerAmong(ctx, files, fn)
+}
+
+// EachListedLFSPointer calls fn for each pointer that any reader of a living repository can fetch.
+func (j *Job) EachListedLFSPointer(ctx context.Context, snap *replica.Snapshot, fn func(oid string)) error {
 	files, err := snap.Files(ctx, snap.Packs)
 	if err != nil {
 		return err
 	}
-	return scan(files, nil)
+	return j.eachLFSPointerAmong(ctx, files, fn)
+}
+
+func (j *Job) eachLFSPointerAmong(ctx context.Context, files []*pack.File, fn func(oid string)) error {
+	source := j.NewSource(files)
+	for _, f := range files {
+		if err := EachLFSPointerIn(ctx, source, f, fn); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EachLFSPointerIn calls fn for each pointer in one of a set's packs.

@@ -132,7 +132,7 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err == nil && !purged {
 		err = c.collectAll(ctx)
 	}
-	if err == nil {
+	if _, seen := j.Replica.Latest(); err == nil && (seen == nil || seen.LFS.Partial) {
 		err = j.Step(ctx, jobs.TaskCollect, j.CompleteLFS)
 	}
 	if err == nil {
@@ -351,9 +351,9 @@ func (c collector) noteHeldBack(ctx context.Context, s *wal.State) {
 	}
 }
 
-// mendEmptyDeltas rewrites each pack in which an earlier version stored what Git cannot read, if gc was asked for.
+// mendEmptyDeltas rewrites each pack in which an earlier version stored what Git cannot read.
 func (c collector) mendEmptyDeltas(ctx context.Context, snap *replica.Snapshot) error {
-	if !c.thorough || snap.Collecting() {
+	if snap.Collecting() {
 		return nil
 	}
 	packs := snap.Mergeable()

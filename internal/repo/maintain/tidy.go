@@ -36,7 +36,12 @@ func (c collector) tidy(ctx context.Context) error {
 			}
 			return m.mergeAll(ctx)
 		},
-		func() error { return c.Step(ctx, jobs.TaskMerge, c.mendEmptyDeltas) },
+		func() error {
+			if !c.thorough {
+				return nil
+			}
+			return c.Step(ctx, jobs.TaskMerge, c.mendEmptyDeltas)
+		},
 		func() error {
 			return errors.Join(derive.DropBad(ctx, c.Job, derive.Matches), derive.SnapshotPack(ctx, c.Job, true), c.derive(ctx, true))
 		},

@@ -229,7 +229,9 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	if len(m.Facts.Log.Parting) > 0 || m.Facts.KeptForHooks > 0 || m.Facts.Descent.LifetimeSeconds > 0 {
 		return false, nil
 	}
-	if dropped := m.Facts.Dropped; dropped.From != 0 && dropped.Forgotten == 0 { // An earlier release may have collected it, and withheld nothing.
+	// A collection below format 10 has withheld nothing.
+	wasRaised := ix.Format < wal.Format10 && s.config.Replicas.Format() >= wal.Format10
+	if dropped := m.Facts.Dropped; dropped.From != 0 && (dropped.Forgotten == 0 || wasRaised) {
 		return false, nil
 	}
 	named := 0

@@ -13,6 +13,7 @@ import (
 	"kedge.dev/kedge/internal/git/prune"
 	"kedge.dev/kedge/internal/git/rewrite"
 	"kedge.dev/kedge/internal/git/scratch"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
@@ -55,7 +56,9 @@ func (c collector) withhold(ctx context.Context, snap *replica.Snapshot, horizon
 		return c.logWithheld(ctx, snap.State, nil)
 	}
 	source, chosen, err := c.onlyDropped(ctx, snap, horizon)
-	if err != nil {
+	if lost, ok := errors.AsType[*loss.Error](err); ok && !hasDropped && lost.Link.Key == snap.Withheld.Link.Key {
+		return c.logWithheld(ctx, snap.State, nil) // Its values have been given up.
+	} else if err != nil {
 		return err
 	}
 	job, isSame, err := jobOfWithheld(ctx, chosen, snap.WithheldFile())

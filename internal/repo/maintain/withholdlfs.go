@@ -129,7 +129,7 @@ func (c collector) advanceLFS(ctx context.Context, snap *replica.Snapshot, next 
 	for _, key := range chosen {
 		unpointed[key.OID] = true
 	}
-	if err := c.EachLFSPointer(ctx, snap, snap.Incarnation(), func(oid string) { delete(unpointed, oid) }); err != nil {
+	if err := c.EachListedLFSPointer(ctx, snap, func(oid string) { delete(unpointed, oid) }); err != nil {
 		return err
 	}
 	unsized := slices.DeleteFunc(chosen, func(key wal.LFSKey) bool { return !unpointed[key.OID] || key.Withheld.Stage != wal.Shown })
