@@ -632,6 +632,7 @@
 1. [`verify` misses an LFS object of format 4 that is lost with its note](bugs/fixed/verify-misses-format-4-lfs.md)
 1. [`verify` called a repository sound that had lost an LFS object](bugs/fixed/verify-misses-lost-lfs.md)
 1. [`verify` took the purge of a deleted repository for a loss of its LFS objects](bugs/fixed/verify-overtaken-by-purge.md)
+1. [The loss of a withheld LFS object was called sound](bugs/fixed/verify-passes-a-lost-lfs-object-of-a-dropped-value.md)
 1. [`verify` passed a damaged record whose bytes the index still had](bugs/fixed/verify-skips-kept-record.md)
 1. [`verify` of a parent skipped the files that only its forks needed](bugs/fixed/verify-skips-what-forks-need.md)
 1. [One refused push made `verify` call a lost repository sound](bugs/fixed/verify-sound-after-refused-push.md)
@@ -742,6 +743,7 @@
 1. [An administrator's refused push showed a withheld LFS object to all readers](bugs/fixed/refused-push-publishes-a-withheld-lfs-object.md)
 1. [A token whose key had been removed went on working in the requests that it held open](bugs/fixed/removed-key-keeps-working.md)
 1. [A sweep deleted a stop of LFS uploads that had just been renewed](bugs/fixed/renewed-stop-swept.md)
+1. [A repair showed a withheld LFS object to readers](bugs/fixed/repair-shows-a-withheld-lfs-object.md)
 1. [A second purge exited 0 where the first had warned](bugs/fixed/repeated-purge-drops-its-warning.md)
 1. [Calls between servers could be recorded and replayed](bugs/fixed/replayed-call.md)
 1. [After a lost manifest, a rescue exported the branches of an earlier repository of the name](bugs/fixed/rescue-exports-a-predecessors-branches.md)
