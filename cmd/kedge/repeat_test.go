@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -31,9 +32,19 @@ var rewinding = []step{
 // deleting is the commands whose purpose is to take a repository with all its pushes. An undelete brings those back.
 var deleting = []string{"repo delete", "owner delete"}
 
-// killAtWrite runs a command through a proxy, and kills it once the server has answered so many requests that may write. It reports whether it did.
+// killAtWrite runs a command, and kills it once the server has answered so many requests that may write. It reports whether it did.
 func (s story) killAtWrite(words []string, writes int64) bool {
 	target, _ := url.Parse(s.c.Servers[0].URL)
+	isWrite := func(r *http.Request) bool {
+		return r.Method != http.MethodGet && !strings.HasSuffix(r.URL.Path, "/consent") // The restore's own answer follows that.
+	}
+	return s.killBehind(httputil.NewSingleHostReverseProxy(target), isWrite, writes, func(proxy string) []string {
+		return slices.Concat(words, []string{"--server", proxy, "--token", s.c.Token})
+	})
+}
+
+// killBehind is the same for anything that the command reaches through a proxy. Words is given the proxy's URL.
+func (s story) killBehind(forward http.Handler, isWrite func(*http.Request) bool, writes int64, words func(proxy string) []string) bool {
 	var command atomic.Pointer[exec.Cmd]
 	var answered atomic.Int64
 	started := make(chan struct{})
@@ -42,8 +53,8 @@ func (s story) killAtWrite(words []string, writes int64) bool {
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		r.Header.Set("X-Forwarded-Proto", "http")
 		answer := httptest.NewRecorder()
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(answer, r)
-		if r.Method != http.MethodGet && !strings.HasSuffix(r.URL.Path, "/consent") { // The restore's own answer follows that.
+		forward.ServeHTTP(answer, r)
+		if isWrite(r) {
 			answered.Add(1)
 		}
 		if answered.Load() >= writes {
@@ -56,7 +67,8 @@ func (s story) killAtWrite(words []string, writes int64) bool {
 		_, _ = answer.Body.WriteTo(w) // The command says if that fails.
 	}))
 	defer proxy.Close()
-	command.Store(exec.Command(testcluster.Program(s.T), slices.Concat(words, []string{"--server", proxy.URL, "--token", s.c.Token, "--work-dir", s.TempDir()})...))
+	command.Store(exec.Command(testcluster.Program(s.T), words(proxy.URL)...))
+	command.Load().Env = append(os.Environ(), "KEDGE_WORK_DIR="+s.TempDir(), "AWS_EC2_METADATA_DISABLED=true")
 	if err := command.Load().Start(); err != nil {
 		s.Fatal(err)
 	}
@@ -75,7 +87,7 @@ func TestNoRepeatOfACommandUndoesAPush(t *testing.T) {
 		s, pusher := newStory(t, c, fmt.Sprint("acme", writes), "http://127.0.0.1:1"), c.Init(t)
 		s.work = newWork(t, c)
 		for _, st := range all {
-			if slices.Contains(reading, st.command) || st.command == "repair" { // That takes no server.
+			if slices.Contains(reading, st.command) || st.command == "repair" { // That is among mendings.
 				continue
 			}
 			if s.interruptAndRepeat(st, pusher, writes) {

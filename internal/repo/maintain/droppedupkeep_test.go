@@ -80,15 +80,18 @@ func (d *dropper) intercept(s *server, kill func()) {
 		}
 		err := apply()
 		if call.Op == buckettest.Put && wal.KindOf(call.Key) == d.kind {
-			if d.written++; d.written == d.nth {
-				if d.key = call.Key; !d.late {
-					must(0, s.bucket.Delete(ctx, d.key))
-				}
+			d.written++
+			if d.written == d.nth {
+				d.key = call.Key
+			}
+			if d.written == d.nth && !d.late {
+				must(0, s.bucket.Delete(ctx, d.key))
 			}
 		} else if call.Op == buckettest.Swap && call.Key == s.repo.IndexKey() && d.key != "" && !d.swapped {
 			d.swapped = true
 			must(0, s.bucket.Delete(ctx, d.key))
-			if d.dead = d.dies; d.dead {
+			d.dead = d.dies
+			if d.dead {
 				kill()
 			}
 		}
@@ -149,7 +152,8 @@ func (w *world) keepUpWith(d *dropper) (dropped bool) {
 	w.check(tips...)
 	next := w.start()
 	next.gc()
-	if w.check(tips...); !next.showsLogo() {
+	w.check(tips...)
+	if !next.showsLogo() {
 		w.Errorf("without %s, the LFS object is lost", d.key)
 	}
 	return true
