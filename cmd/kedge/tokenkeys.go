@@ -89,7 +89,7 @@ func (t *tokenKeys) load(ctx context.Context) error {
 		t.log.Error("some tokens will be refused: mend --token-keys", "usable", len(set.Keys), "error", set.Unusable)
 	}
 	issuer := t.issuer
-	issuer.Keys = set.Keys
+	issuer.Keys, issuer.Unread = set.Keys, err != nil
 	t.keys.Trust(&issuer)
 	return nil
 }

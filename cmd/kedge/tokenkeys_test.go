@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/token"
 )
 
@@ -69,10 +70,15 @@ func TestKeySetThatParsesReplacesTheOldOne(t *testing.T) {
 		if publish(set()) == nil || publish(set(oldKey)) != nil || !admits(oldToken) {
 			t.Fatal("a server should start with a key, and not with none")
 		}
+		grant, _ := keys.Verify(oldToken)
 		k.read = k.read.Add(-c.after)
 		_ = publish(c.published)
 		if admits(oldToken) != c.old || admits(nextToken) != c.next || k.failing.Load() == c.next {
 			t.Errorf("%s: the old key admits: %v, the next: %v, failing: %v", name, admits(oldToken), admits(nextToken), k.failing.Load())
+		}
+		reason, err := (&access.Gate{Keys: keys}).Ended(t.Context(), &auth.Grant{Expires: grant.Expires}, grant.Signers(), time.Now())
+		if isUnread := c.after > 0; (reason != "") != (!c.old && !isUnread) || (err != nil) != isUnread {
+			t.Errorf("%s: a landing that waits with the old key gets %q, %v; want an end only if that was removed", name, reason, err)
 		}
 	}
 }

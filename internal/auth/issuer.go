@@ -22,6 +22,8 @@ type Issuer struct {
 	// MaxLife bounds the time from a token's iat to its exp.
 	MaxLife time.Duration
 	Keys    []PublicKey
+	// Unread says that there are no keys because they cannot be read. Nothing is then known to have been removed.
+	Unread bool
 }
 
 // Trust makes the issuer's tokens, and those narrowed from them, the only valid ones. It may be called again with other keys.

@@ -45,6 +45,9 @@ const maxKeyLag = time.Hour
 // MayBeNew reports whether keys that are not trusted, but that another server took at some time, may be on their way here.
 func (k *Keys) MayBeNew(signers []Signer, takenAt time.Time) bool {
 	t := k.trusted.Load()
+	if t.issuer != nil && t.issuer.Unread {
+		return true
+	}
 	public := t.issuer.signers()
 	wasRemoved := func(s Signer) bool { return t.known[s] && !slices.Contains(public, s) }
 	return t.since.Before(takenAt) && time.Since(takenAt) < maxKeyLag && !slices.ContainsFunc(signers, wasRemoved)

@@ -85,7 +85,7 @@ func (p *Push) validServers(e *Entry) bool {
 	case e.Format < Format9 || p.Stack != nil:
 		return false
 	case p.Queue != nil:
-		return p.Wait == nil && !p.DeletesSpent && p.Queue.valid(p.Updates) && (e.Format >= Format10 || len(p.Queue.Blamed) == 0)
+		return p.Wait == nil && !p.DeletesSpent && p.Queue.valid(p.Updates) && (e.Format >= Format10 || (len(p.Queue.Blamed) == 0 && p.Queue.Released == 0))
 	case p.DeletesSpent:
 		return p.Wait == nil
 	}

@@ -8,6 +8,9 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
+// FailedMerged starts the reason for dropping a search's culprit.
+const FailedMerged = "a check has failed once it was merged with other changes, as "
+
 // A queueEdit changes one queue within an entry. It keeps its first error, and is over after [queueEdit.store].
 type queueEdit struct {
 	Queue
@@ -181,7 +184,7 @@ func (q *queueEdit) narrowSearches() {
 		}
 		// Only a server can see whether the cleared landings may still land.
 		if len(suspects) == 1 && (len(cleared[i]) == 0 || slices.Contains(q.blamed, suspects.Commit())) {
-			reason := "a check has failed once it was merged with other changes, as " + suspects.Commit().String() + ": " + failed
+			reason := FailedMerged + suspects.Commit().String() + ": " + failed
 			q.ended = append(q.ended, WaitChange{Wait: q.wait(suspects[0].Position), Reason: reason})
 			continue
 		}

@@ -21,6 +21,8 @@ type QueueStep struct {
 	Ended  []Ending   `cbor:"6,keyasint,omitempty"`
 	// Blamed, from format 10 on, is those of [Queue.Culprits] whose cleared landings may all still land.
 	Blamed []git.ID `cbor:"7,keyasint,omitempty"`
+	// Released, from format 10 on, is a member that can be neither landed nor dropped for now. The chain is cut at its candidate.
+	Released Position `cbor:"8,keyasint,omitempty"`
 
 	// Believed is as in a [Stack].
 	Believed bool `cbor:"-"`
@@ -49,7 +51,8 @@ func (k *QueueStep) valid(updates []Update) bool {
 		return u.Old.IsZero() == u.New.IsZero() || u.Name != CandidateRef(branch.Name, cmp.Or(u.Old, u.New))
 	}
 	lands, builds := len(k.Landed) > 0, len(k.Added)+len(k.Parked)+len(k.Ended) > 0
-	return lands == (branch.Old != branch.New) && !(lands && builds) && !branch.Forced && len(k.Added) <= MaxMembers &&
+	return lands == (branch.Old != branch.New) && !(lands && builds) && (k.Released == 0 || !(lands || builds)) &&
+		!branch.Forced && len(k.Added) <= MaxMembers &&
 		!slices.ContainsFunc(updates[1:], isForeign)
 }
 
@@ -135,6 +138,9 @@ func (p *Push) applyQueueStep(s *State, e *Entry) (Verdict, error) {
 		}
 		q.remove(ending.Position)
 		q.ended = append(q.ended, how)
+	}
+	if i := slices.IndexFunc(q.Chain, func(c Candidate) bool { return c.Members.has(k.Released) }); i >= 0 {
+		q.cut(i)
 	}
 	s.appendPack(p.Pack)
 	s.recordSuccessors(k.Successors) // They count only for a branch that comes to have them.

@@ -23,7 +23,7 @@ import (
 //   - [Lander.judge], if it is about the repository too. That is asked when a request arrives, and again when its turn comes.
 //   - [Lander.resume], if it is about what the log cannot see. That is asked last, just before a waiting landing lands.
 //
-// Only a [*Refusal] ends a landing that waits. After any other error it is tried again.
+// Only a [*Refusal] ends a landing that waits. After any other error it is tried again, and others pass it: see troubles.go.
 
 // judge returns a stack of one landing on its branch as it is, or its refusal. If thorough, it checks the objects that it makes.
 func (l *Lander) judge(ctx context.Context, t push.Target, s *replica.Snapshot, o *order, r Request, thorough bool) (*stack, error) {
@@ -100,6 +100,8 @@ type turn struct {
 	request Request
 	// err is a [*Refusal] if it may no longer land.
 	err error
+	// took is how long it took to learn that.
+	took time.Duration
 }
 
 const (
@@ -117,11 +119,18 @@ func (l *Lander) resume(ctx context.Context, repo wal.Repo, waits ...wal.Wait) [
 	for i, w := range waits {
 		t := &turns[i]
 		t.Wait = w
-		t.request, t.err = l.requestOf(ctx, repo, w)
+		begun := time.Now()
+		t.err = guard.Run(func() (err error) {
+			t.request, err = l.requestOf(ctx, repo, w)
+			return err
+		})
+		t.took = time.Since(begun)
 		if from := t.request.Fork; t.err == nil && from != nil {
 			cost.Of(ctx).Pause()
 			reads.Go(func() error {
+				begun := time.Now()
 				t.err = guard.Run(func() error { return l.checkFork(cost.With(ctx, cost.Free{}), *from, w.Commit) })
+				t.took += time.Since(begun)
 				return nil
 			})
 		}

@@ -204,6 +204,8 @@ type Lander struct {
 	stackers map[branch]*stacker
 	// manners has those of the queues that this server has lately built for, by branch.
 	manners *lru.Cache
+	// troubled has the troubles of the repositories whose waiting landings it has lately tried.
+	troubled *lru.Cache
 }
 
 // A branch is a ref of a repository.
@@ -218,6 +220,7 @@ func (b branch) owner() string { return path.Dir(string(b.repo)) }
 func New(config Config) *Lander {
 	l := &Lander{Config: config, LateAfter: answerTimeout, MaxAge: wal.LandingLifetime, stackers: make(map[branch]*stacker)}
 	l.manners, _ = lru.New(maxMannered) // The size is positive.
+	l.troubled, _ = lru.New(maxMannered)
 	l.peers, l.watchdog = config.Replicas.Peers()
 	l.ctx, l.stop = context.WithCancel(bucket.WithCaller(context.Background(), bucket.Urgent))
 	l.stalls.beat = time.Now()

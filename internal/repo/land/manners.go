@@ -3,6 +3,7 @@ package land
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,7 +78,7 @@ func (m *manners) read(events []wal.Event, now time.Time) {
 			}
 			if w.Reason == "" {
 				d.points--
-			} else if e.Kind != wal.EventCheck { // A failure is no withdrawal.
+			} else if e.Kind != wal.EventCheck && !strings.HasPrefix(w.Reason, wal.FailedMerged) { // A failure is no withdrawal.
 				d = debt{d.points + landingsPerWithdrawal, now}
 			}
 			if m.debts[who] = d; d.points <= 0 {
@@ -122,10 +123,14 @@ func (m *manners) byTimesMerged(waits []wal.Wait) (groups [][]wal.Wait) {
 	return groups
 }
 
-func (m *manners) noteMerged(members wal.Members) {
+// noteStep is for one that builds. The landings that it ends are in no candidate, so that is no withdrawal.
+func (m *manners) noteStep(k *wal.QueueStep) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, member := range members {
+	for _, member := range k.Added {
 		m.merged[member.Position]++
+	}
+	for _, ending := range k.Ended {
+		delete(m.merged, ending.Position)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/guard"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
@@ -29,13 +30,17 @@ const (
 	maxTriedChanges = 4 * wal.MaxMembers
 	maxBuildTime    = 2 * time.Second
 	maxSpentAtOnce  = 1024
+	// maxResumeTime leaves a step the time to log what it has found.
+	maxResumeTime = answerTimeout * 2 / 3
 )
 
 // advanceQueues takes the steps that a repository's queues need, and deletes its spent refs.
-func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) error {
+func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) (err error) {
+	troubles := l.troublesOf(p.Repo())
 	for range maxStepsInARow {
+		news := troubles.countNews()
 		var state *wal.State
-		err := p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
+		err = p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
 			state = s.State
 			return nil
 		})
@@ -56,11 +61,11 @@ func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) error {
 		if state.Gate.WaitCounts.Spent > 0 {
 			err = errors.Join(err, deleteSpent(ctx, p))
 		}
-		if err != nil || !moved {
-			return err
+		if !moved || (err != nil && troubles.countNews() == news) {
+			break
 		}
 	}
-	return nil
+	return err
 }
 
 func deleteSpent(ctx context.Context, p *propose.Proposer) error {
@@ -80,23 +85,23 @@ type plan func(*step) (bool, error)
 func (l *Lander) advance(ctx context.Context, p *propose.Proposer, name string, decide plan) error {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	thorough := false
+	thorough, begun := false, time.Now()
 	return p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
 		ctx, done := l.TakeTurns(ctx, branch{repo: s.Repo}.owner(), "stacks")
 		defer done()
-		k := &step{Lander: l, ctx: ctx, target: &at{Target: p, snapshot: s}, snapshot: s, thorough: thorough}
+		k := &step{Lander: l, ctx: ctx, target: &at{Target: p, snapshot: s}, snapshot: s, troubles: l.troublesOf(s.Repo), thorough: thorough}
 		k.queue, _ = s.QueueOf(name)
 		err := k.take(p, decide)
 		switch refused, isRefusal := errors.AsType[*push.Refusal](err); {
-		case !isRefusal:
-			return err
-		case refused.Verdict != wal.Verdict{}:
+		case isRefusal && refused.Verdict != wal.Verdict{}:
 			return nil // Whatever has overtaken it has woken a server.
-		case thorough:
-			return err
+		case isRefusal && !thorough:
+			thorough = true
+			return replica.ErrOvertaken
+		case err != nil && k.costly != 0 && !errors.Is(err, replica.ErrOvertaken):
+			k.troubles.note(k.costly, time.Since(begun), err)
 		}
-		thorough = true
-		return replica.ErrOvertaken
+		return err
 	})
 }
 
@@ -108,6 +113,9 @@ type step struct {
 	target   *at
 	snapshot *replica.Snapshot
 	queue    wal.Queue
+	troubles *troubles
+	// costly, unless zero, is the change that has made the new candidate slow or large. It is blamed if the step then fails.
+	costly wal.Position
 	// thorough is as for a stacker.
 	thorough bool
 
@@ -153,7 +161,7 @@ func (k *step) move() (isNeeded bool, err error) {
 	move := k.queue.Next()
 	switch {
 	case move.Land > 0:
-		err = k.land(k.queue.Passed(move.Land))
+		err = k.landOrRelease(k.queue.Passed(move.Land))
 	case move.Build:
 		if err = k.build(); err != nil && k.queue.Untidy {
 			k.QueueStep, k.objects = wal.QueueStep{}, nil
@@ -178,7 +186,10 @@ func (k *step) blame() (isNeeded bool, failure error) {
 			}
 		}
 	}
-	for _, t := range k.resume(k.ctx, k.snapshot.Repo, waits...) {
+	if slices.ContainsFunc(waits, k.troubles.isResting) {
+		waits, failure = slices.DeleteFunc(waits, k.troubles.isResting), errResting
+	}
+	for _, t := range k.resumeAndNote(waits) {
 		reason, err := reasonOf(t.err)
 		if reason != "" {
 			k.Ended = append(k.Ended, wal.Ending{Position: t.Position, Reason: reason})
@@ -204,6 +215,30 @@ func (k *step) obstacleTo(u wal.Update) (string, error) {
 	return k.snapshot.Refs.Conflict(u.Name, "")
 }
 
+// resumeAndNote notes the failures. A success is for its caller to note, since the landing may yet fail.
+func (k *step) resumeAndNote(waits []wal.Wait) []turn {
+	ctx, cancel := context.WithTimeout(k.ctx, maxResumeTime)
+	defer cancel()
+	turns := k.resume(ctx, k.snapshot.Repo, waits...)
+	for _, t := range turns {
+		if t.err != nil {
+			k.troubles.note(t.Position, t.took, t.err)
+		}
+	}
+	return turns
+}
+
+// landOrRelease gives up the candidate of a member that keeps others from landing.
+func (k *step) landOrRelease(members wal.Members) error {
+	err := k.land(members)
+	i := slices.IndexFunc(members, k.troubles.holdsUp)
+	if err == nil || i < 0 || k.snapshot.Gate.WaitCounts.All == 1 || k.target.Format() < wal.Format10 {
+		return err
+	}
+	k.QueueStep, k.grants = wal.QueueStep{Released: members[i].Position}, nil
+	return nil
+}
+
 // land moves the branch to the last of some members, unless some may no longer land. It then only drops those.
 func (k *step) land(members wal.Members) (err error) {
 	if code, _, err := k.snapshot.Checks().Judge(k.queue.Branch, members.Commit()); code != wal.Accepted || err != nil {
@@ -216,7 +251,13 @@ func (k *step) land(members wal.Members) (err error) {
 		}
 	}
 	undone := map[git.ID]bool{}
-	for _, t := range k.resume(k.ctx, k.snapshot.Repo, waits...) {
+	turns := k.resumeAndNote(waits)
+	for _, t := range turns {
+		if t.err == nil {
+			k.troubles.note(t.Position, t.took, nil)
+		}
+	}
+	for _, t := range turns {
 		if t.err == nil && undone[t.Undoes] {
 			t.err = unlandable("another revert of the commit is ahead of it")
 		}
@@ -242,12 +283,13 @@ func (k *step) land(members wal.Members) (err error) {
 func (k *step) build() (failure error) {
 	m := k.mannersOf(k.snapshot.State, k.queue.Branch)
 	var welcome, benched []wal.Wait
-	for limit := maxTriedChanges; len(welcome) < maxTriedChanges; limit *= 4 {
+	for limit := maxTriedChanges; ; limit *= 4 {
 		free, err := k.snapshot.Waits().Free(k.queue.Branch, limit)
 		if err != nil {
 			return err
 		}
-		if welcome, benched = m.part(free, k.Now()); len(free) < limit {
+		welcome, benched = m.part(free, k.Now())
+		if sound, _ := k.troubles.part(welcome); len(sound) >= maxTriedChanges || len(free) < limit {
 			break
 		}
 	}
@@ -272,7 +314,7 @@ func (k *step) build() (failure error) {
 			k.Parked = append(k.Parked, w.Position)
 		}
 	}
-	m.noteMerged(k.Added)
+	m.noteStep(&k.QueueStep)
 	k.objects = candidate.objects
 	if len(k.Added)+len(k.Parked)+len(k.Ended) > 0 {
 		return nil
@@ -283,11 +325,34 @@ func (k *step) build() (failure error) {
 // fill adds changes until the candidate is full. An error may be one change's alone, such as a key that this server
 // has yet to be given. That change stays free.
 func (k *step) fill(candidate *stack, waits []wal.Wait, begun time.Time) (failure error) {
-	for t := range k.turnsOf(waits[:min(len(waits), maxTriedChanges)]) {
-		err := k.add(candidate, t)
-		failure = errors.Join(failure, err)
-		isLate := err == nil && time.Since(begun) > maxBuildTime
-		if len(k.Added) == wal.MaxMembers || candidate.bytes > maxStackBytes || isLate || cost.Check(k.ctx) != nil {
+	isOver := func() bool { return len(k.Added) == wal.MaxMembers || k.costly != 0 || cost.Check(k.ctx) != nil }
+	try := func(t turn) error {
+		started, err := time.Now(), t.err
+		if _, failure := reasonOf(err); failure == nil {
+			err = guard.Run(func() error { return k.add(candidate, t) })
+			k.troubles.note(t.Position, time.Since(started), err)
+		}
+		isSlowOrLarge := time.Since(started) > maxBuildTime || candidate.bytes > maxStackBytes
+		if isSlowOrLarge && len(k.Added) > 0 && k.Added[len(k.Added)-1].Position == t.Position {
+			k.costly = t.Position
+		}
+		failure = cmp.Or(failure, err)
+		return err
+	}
+	sound, failing := k.troubles.part(waits)
+	if slices.ContainsFunc(failing, k.troubles.isResting) {
+		failing, failure = slices.DeleteFunc(failing, k.troubles.isResting), errResting
+	}
+	for t := range k.turnsOf(failing[:min(len(failing), wal.MaxMembers)]) {
+		_ = try(t) // It is in failure.
+		if isOver() {
+			return failure
+		} else if time.Since(begun) > slowFailure && t.err == nil {
+			break
+		}
+	}
+	for t := range k.turnsOf(sound[:min(len(sound), maxTriedChanges)]) {
+		if err := try(t); isOver() || (err == nil && time.Since(begun) > maxBuildTime) {
 			break
 		}
 	}
@@ -298,7 +363,7 @@ func (k *step) fill(candidate *stack, waits []wal.Wait, begun time.Time) (failur
 func (k *step) turnsOf(waits []wal.Wait) iter.Seq[turn] {
 	return func(yield func(turn) bool) {
 		for some := range slices.Chunk(waits, wal.MaxMembers) {
-			for _, t := range k.resume(k.ctx, k.snapshot.Repo, some...) {
+			for _, t := range k.resumeAndNote(some) {
 				if !yield(t) {
 					return
 				}

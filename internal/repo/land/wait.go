@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
@@ -179,11 +180,13 @@ func (l *Lander) LandReady(ctx context.Context, repo wal.Repo) error {
 }
 
 func (l *Lander) landReady(ctx context.Context, p *propose.Proposer) (failure error) {
-	for after := wal.Position(0); ; {
-		var (
-			ready []wal.Wait
-			state *wal.State
-		)
+	var (
+		troubles = l.troublesOf(p.Repo())
+		state    *wal.State
+		slow     []wal.Wait
+	)
+	for after, more := wal.Position(0), true; more; {
+		var ready []wal.Wait
 		err := p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) (err error) {
 			if state = s.State; s.HasReadyLandings() {
 				ready, err = s.Waits().Ready(after, maxReadyAtOnce)
@@ -196,16 +199,26 @@ func (l *Lander) landReady(ctx context.Context, p *propose.Proposer) (failure er
 		var attempts errgroup.Group
 		for _, w := range ready {
 			after = w.Position
-			attempts.Go(guard.Func(func() error { return l.landWait(ctx, p, state, w) }))
+			if troubles.isSlow(w) {
+				slow = append(slow, w)
+			} else {
+				attempts.Go(guard.Func(func() error { return l.landWait(ctx, p, state, w) }))
+			}
 		}
-		failure = cmp.Or(attempts.Wait(), failure)
-		if len(ready) < maxReadyAtOnce {
-			return failure
-		}
+		failure, more = cmp.Or(attempts.Wait(), failure), len(ready) == maxReadyAtOnce
 	}
+	// One at a time, since they may have been slow only together. A success wakes a server for the rest.
+	_, slow = troubles.part(slow)
+	for i, begun := 0, time.Now(); i < len(slow) && time.Since(begun) <= slowFailure; i++ {
+		if troubles.isResting(slow[i]) {
+			return cmp.Or(failure, errResting)
+		}
+		failure = cmp.Or(l.landWait(ctx, p, state, slow[i]), failure)
+	}
+	return failure
 }
 
-func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State, w wal.Wait) error {
+func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State, w wal.Wait) (err error) {
 	end := func(reason string) error {
 		_, err := p.Propose(ctx, s, wal.Entry{Actor: ownActor, DropWait: &wal.DropWait{Source: w.Source, Position: w.Position, Reason: reason}})
 		return err
@@ -213,7 +226,10 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 	if !w.LandedAs.IsZero() {
 		return end("")
 	}
-	t := l.resume(ctx, s.Repo, w)[0]
+	begun := time.Now()
+	trial, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	t := l.resume(trial, s.Repo, w)[0]
 	newOrder := func() *order {
 		o := l.orderOf(s.Repo, t)
 		o.Landing.Since = s.Position
@@ -221,8 +237,10 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 		return o
 	}
 	if t.err == nil {
-		t.err = l.judgeReady(ctx, p, newOrder(), t.request)
+		t.err = l.judgeReady(trial, p, newOrder(), t.request)
 	}
+	took := time.Since(begun)
+	defer func() { l.troublesOf(s.Repo).note(w.Position, took, err) }()
 	if reason, err := reasonOf(t.err); err != nil {
 		return err
 	} else if reason != "" {
@@ -230,7 +248,7 @@ func (l *Lander) landWait(ctx context.Context, p *propose.Proposer, s *wal.State
 	}
 	o := newOrder()
 	rand.Read(o.Landing.ID[:])
-	_, err := l.send(ctx, o) // The stacker checks the token again.
+	_, err = l.send(ctx, o) // The stacker checks the token again.
 	return err
 }
 

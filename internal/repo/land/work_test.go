@@ -48,10 +48,14 @@ func (m *mergeCounter) Release(purpose string) {
 	}
 }
 
-// tryOn moves the default branch to a tip, and returns what a rebase onto that would get, and how many merges that takes.
-func (w *world) tryOn(tip, source git.ID, options ...string) (merges int64, _ error) {
+func (w *world) moveTo(tip git.ID) {
 	old, _, _ := w.state().Refs.Get(git.DefaultBranch)
 	must(push.Do(w.Context(), w.other, push.Request{Updates: []wal.Update{{Name: git.DefaultBranch, Old: old.ID, New: tip}}}))
+}
+
+// tryOn moves the default branch to a tip, and returns what a rebase onto that would get, and how many merges that takes.
+func (w *world) tryOn(tip, source git.ID, options ...string) (merges int64, _ error) {
+	w.moveTo(tip)
 	must(w.target.ConfirmHead(w.Context()))
 	counter := new(mergeCounter)
 	_, err := w.lander.Do(cost.With(context.Background(), counter), w.target, Request{
