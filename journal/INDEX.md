@@ -432,6 +432,7 @@
 1. [An earlier position was read with today's default branch](bugs/fixed/at-takes-todays-default-branch.md)
 1. [One bad read marked a sound LFS object as damaged](bugs/fixed/bad-read-marks-an-lfs-object.md)
 1. [A batch offered an LFS object that was known to be damaged, so a client deleted the last good copy](bugs/fixed/batch-vouches-for-damaged.md)
+1. [A merge followed a rename that Git does not see](bugs/fixed/binary-attribute-and-renames.md)
 1. [Blame followed a move onto a symbolic link, and Git does not](bugs/fixed/blame-follows-a-move-onto-a-link.md)
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A branch hid its files from a search, and `may_land` ignored who asked](bugs/fixed/branch-hides-from-a-search.md)
@@ -864,6 +865,7 @@
 1. [Commands followed a 307 or 308 of a change](bugs/fixed/command-follows-307.md)
 1. [Several commands said nothing of a mistake, or gave advice that failed](bugs/fixed/commands-mislead.md)
 1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
+1. [A change that conflicted, or failed a search, counted as a withdrawal](bugs/fixed/conflict-counts-as-a-withdrawal.md)
 1. [The console hid things that a reviewer needs](bugs/fixed/console-hides-what-a-reviewer-needs.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
 1. [A running copier stood still after a resume](bugs/fixed/copier-stands-still-after-a-resume.md)
@@ -872,6 +874,7 @@
 1. [A copy of a copy says that it has lost an index which it never had](bugs/fixed/copy-of-a-copy-loses-an-index.md)
 1. [A server whose disk refused its copy read the bucket for as long as it was in demand](bugs/fixed/copy-on-a-refusing-disk.md)
 1. [The copy deleted a revocation's key that the source had lost](bugs/fixed/copy-prunes-a-lost-revocation.md)
+1. [One change that kept timing out stopped a queue](bugs/fixed/costly-rebase-stops-a-queue.md)
 1. [A crowd changed its committer every second, and three could take turns for ever](bugs/fixed/crowd-changes-its-committer.md)
 1. [A history of many landings could not be paged through the guide's proxies](bugs/fixed/cursor-too-long-for-proxies.md)
 1. [One broken LFS download ended an export or a mirror](bugs/fixed/cut-lfs-download-ends-with-one-byte.md)
@@ -1133,6 +1136,7 @@
 1. [A force-push cannot be undone once its repository has been deleted and the name used again](bugs/fixed/undo-after-undelete.md)
 1. [A record that no write could mend made every push hang, and nothing named it](bugs/fixed/unmended-record-hangs-pushes.md)
 1. [A deletion that has lost its pin ends the checks of the name's living repository](bugs/fixed/unpinned-deletion-hides-damage.md)
+1. [A server that could not read its token keys dropped waiting landings](bugs/fixed/unread-keys-drop-waiting-landings.md)
 1. [Under an unsafe lifecycle rule a landing's outcome was unknown, and one 403 ended the refusal](bugs/fixed/unsafe-rule-landing-and-403.md)
 1. [On a small cache, steps of upkeep evicted the blocks that they were about to need](bugs/fixed/upkeep-reads-out-of-order.md)
 1. [One failed swap fails `gc` or leaves a pin, and a silent one hangs a fork](bugs/fixed/upkeep-stops-at-a-failed-swap.md)
