@@ -66,7 +66,7 @@ func (b *Budget) Trees(ctx context.Context, objects Objects, base, ours, theirs 
 	if b.steps > diff.MaxSteps {
 		return git.ID{}, ErrTooLarge
 	}
-	m := &merger{ctx: ctx, hash: cmp.Or(ours, theirs, base).Hash(), objects: objects, differ: diff.New(ctx), attributes: attributes.New(ctx, objects, ours, "merge")}
+	m := &merger{ctx: ctx, hash: cmp.Or(ours, theirs, base).Hash(), objects: objects, differ: diff.New(ctx), attributes: attributes.New(ctx, objects, ours, "merge", "diff")}
 	defer m.differ.Close()
 	defer func() { b.steps += m.earlierSteps + m.differ.Steps }()
 	defer cost.Of(ctx).Release(purpose)

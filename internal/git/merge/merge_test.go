@@ -337,6 +337,12 @@ func TestConflictsNameTheirPaths(t *testing.T) {
 		rule := text(rules)
 		return [3]files{{".gitattributes": rule, "d/f.lock": base}, {".gitattributes": rule, "d/f.lock": ours}, {".gitattributes": rule, "d/f.lock": theirs}}
 	}
+	movedToLF := func(rules string) [3]files {
+		rule, crlf := text(rules), text("line 1\r", "line 2\r", "line 3\r")
+		return [3]files{
+			{".gitattributes": rule, "f": crlf}, {".gitattributes": rule, "g": text("line 1", "line 2", "line 3")}, {".gitattributes": rule, "f": {"755", crlf.content}},
+		}
+	}
 	for name, c := range map[string]struct {
 		trees [3]files
 		want  []string
@@ -363,6 +369,8 @@ func TestConflictsNameTheirPaths(t *testing.T) {
 		"made a file by both":        {[3]files{{"f/g": base}, {"f": text("other"), "h": text("h")}, {"f": text("other")}}, nil},
 		"a file and a folder":        {[3]files{{"g": base}, {"f": text("other"), "g": base}, {"f/g": text("h"), "g": base}}, []string{"f"}},
 		"a long text":                {[3]files{{"f": text("a", long, "c")}, {"f": text("A", long, "c")}, {"f": text("a", long, "C")}}, nil},
+		"moved with other line ends": {movedToLF("h binary"), nil},
+		"such a move of a binary":    {movedToLF("f binary"), []string{"f"}},
 		"deleted and edited":         {[3]files{{"f": base}, {}, {"f": theirs}}, []string{"f"}},
 	} {
 		t.Run(name, func(t *testing.T) {

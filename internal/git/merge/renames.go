@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"path"
@@ -8,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/attributes"
 	"kedge.dev/kedge/internal/git/diff"
 )
 
@@ -253,8 +255,23 @@ func (m *merger) measure(file *placed) error {
 	if err := cmp.Or(err, cost.Of(m.ctx).Reserve(renamePurpose, int64(m.fingerprintBytes+2*len(content)))); err != nil {
 		return err
 	}
-	file.fingerprint = new(diff.FingerprintOf(content, git.IsBinary(content)))
-	return nil
+	isBinary, err := m.countsCR(file.path, content)
+	file.fingerprint = new(diff.FingerprintOf(content, isBinary))
+	return err
+}
+
+// countsCR reports whether a file has CRLF, and Git does not take that for LF when it looks for renames.
+func (m *merger) countsCR(path string, content []byte) (bool, error) {
+	if !bytes.Contains(content, []byte("\r\n")) {
+		return false, nil
+	}
+	values, err := m.attributes.Of(path)
+	if errors.Is(err, attributes.ErrTooLarge) {
+		return false, ErrTooLarge
+	} else if err != nil {
+		return false, err
+	}
+	return values[1] == attributes.Unset || (values[1] != attributes.Set && git.IsBinary(content)), nil
 }
 
 // renamedEntry merges either end of a rename.
