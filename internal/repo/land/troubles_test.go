@@ -138,7 +138,8 @@ func TestOthersPassALandingThatKeepsFailingAndItIsNotDropped(t *testing.T) {
 					var waited time.Duration
 					for i := range 10 {
 						good := w.awaitFile("good", fmt.Sprint("good", i))
-						if waited += w.runUntilEnd(good); !w.hasLanded(good) {
+						waited += w.runUntilEnd(good)
+						if !w.hasLanded(good) {
 							t.Fatalf("the change %d has not landed after %v", i, waited)
 						}
 					}
