@@ -34,18 +34,18 @@ const (
 	maxResumeTime = answerTimeout * 2 / 3
 )
 
-// advanceQueues takes the steps that a repository's queues need, and deletes its spent refs.
-func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) (err error) {
+// advanceQueues takes the steps that a repository's queues need, and deletes its spent refs. It returns the first failure.
+func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) (failure error) {
 	troubles := l.troublesOf(p.Repo())
 	for range maxStepsInARow {
 		news := troubles.countNews()
 		var state *wal.State
-		err = p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
+		err := p.WithSnapshot(ctx, p.Recent, nil, func(s *replica.Snapshot) error {
 			state = s.State
 			return nil
 		})
 		if err != nil || state.Life != wal.Alive {
-			return err
+			return cmp.Or(failure, err)
 		}
 		moved := false
 		for _, q := range state.Gate.Queues {
@@ -61,11 +61,12 @@ func (l *Lander) advanceQueues(ctx context.Context, p *propose.Proposer) (err er
 		if state.Gate.WaitCounts.Spent > 0 {
 			err = errors.Join(err, deleteSpent(ctx, p))
 		}
+		failure = cmp.Or(failure, err)
 		if !moved || (err != nil && troubles.countNews() == news) {
 			break
 		}
 	}
-	return err
+	return failure
 }
 
 func deleteSpent(ctx context.Context, p *propose.Proposer) error {
