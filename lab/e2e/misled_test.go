@@ -86,14 +86,19 @@ func TestOwnersDeletionChecksItsHookAPageAtATime(t *testing.T) {
 	c := start(t, config{Flags: []string{"--webhook-private"}})
 	s, in := c.Servers[0], newInbox(t)
 	for i := range 101 {
-		if status, answer := s.Do(http.MethodPut, fmt.Sprintf("/api/v1/repos/acme/r%03d", i), c.Token, nil); status != http.StatusCreated {
+		path := fmt.Sprintf("/api/v1/repos/acme/r%03d", i)
+		status, answer := s.Do(http.MethodPut, path, c.Token, nil)
+		if status == http.StatusCreated && i < 100 { // So only the second page has an event to wait for.
+			status, answer = s.Do(http.MethodDelete, path+"?since=any", c.Token, nil)
+		}
+		if status >= http.StatusBadRequest {
 			t.Fatal(status, answer)
 		}
 	}
 	administer(t, c, "hook", "add", "acme/*", in.URL)
 	confirmed(t, c, "owner", "suspend", "acme")
 	checkSays(t, warnings(t, c, "owner", "delete", "acme"), "has had its events up to acme/r099")
-	if left := administer(t, c, "hook", "list", "acme/*"); left != "" || !in.has("acme/r000") || !in.has("acme/r100") {
+	if left := administer(t, c, "hook", "list", "acme/*"); left != "" || !in.has("acme/r100") {
 		t.Errorf("these hooks are left, or the last events were not posted: %q", left)
 	}
 }
