@@ -18,7 +18,9 @@ var plantedAtTheDoor = []struct {
 		File: "internal/repo/access/door.go", Old: "if d.uploading {", New: "if true {\nreturn nil\n} else if d.uploading {",
 	}}},
 	{"a wait for a turn follows the checks", "^POST.*commits$/revoked", []gotool.Edit{{
-		File: "internal/propose/verdict.go", Old: "cost.Of(ctx).Pause()", New: "_ = cost.Check(ctx)\ncost.Of(ctx).Pause()",
+		File: "internal/propose/verdict.go", Old: "\tdeciding, cancel := ", New: "_ = cost.Check(ctx)\ndeciding, cancel := ",
+	}, {
+		File: "internal/propose/verdict.go", Old: "import (", New: "import \"kedge.dev/kedge/internal/base/cost\"\nimport (",
 	}}},
 	{"fork checks its parent once", "forks$/private", []gotool.Edit{{
 		File: "internal/repo/fork/fork.go", Old: "f.parent.Take = take",

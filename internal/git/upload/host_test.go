@@ -194,7 +194,9 @@ func (h *host) replace(refs []git.Ref, objects *pack.Set) {
 }
 
 func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if err := h.serve(w, r); err != nil && r.Context().Err() == nil {
+	if strings.HasPrefix(r.URL.Path, "/peer/") { // A server of another test has had this port, and its peers still call it.
+		http.NotFound(w, r)
+	} else if err := h.serve(w, r); err != nil && r.Context().Err() == nil {
 		h.t.Errorf("%s: %v", r.URL, err)
 	}
 }

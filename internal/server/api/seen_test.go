@@ -34,7 +34,14 @@ func (c caller) plainly(request, body string) (int, Error) {
 func (c caller) needsPosition(request, body string) (advised []string) {
 	c.Helper()
 	status, e := c.plainly(request, body)
-	if _, again := c.plainly(request, body); status != http.StatusPreconditionRequired || e.Code != CodeNeedsPosition || e.Position == 0 || again.Position != e.Position {
+	_, again := c.plainly(request, body)
+	for range 3 { // Upkeep can log an entry in between. A refusal that logged one would do so each time.
+		if again.Position != e.Position {
+			status, e = c.plainly(request, body)
+			_, again = c.plainly(request, body)
+		}
+	}
+	if status != http.StatusPreconditionRequired || e.Code != CodeNeedsPosition || e.Position == 0 || again.Position != e.Position {
 		c.Fatalf("%s %s gets %d %+v; want 428, and the same position each time", request, body, status, e)
 	}
 	for word := range strings.FieldsSeq(e.Message) {
