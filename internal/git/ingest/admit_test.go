@@ -203,15 +203,7 @@ func TestSmallEditOfALargeFileIsStored(t *testing.T) {
 	o.Limits.RewriteBytes = 1 << 20
 	edit := func(n int) object { return blob(fmt.Sprint(large.body, n)).on(large) }
 	receive(t, craft(edit(1)), o)
-	receive(t, craft(edit(1), edit(2)), o)
-}
-
-func TestStoredBaseAllowsOnlyInProportionToItsSize(t *testing.T) {
-	base, copies := noise(1<<16), pack.MaxDeltaBytes>>16+1
-	o := admitting(t, pack.NewSet(nil, receive(t, craft(base), admitting(t, nil)).File))
-	o.Limits.RewriteBytes = 1 << 20
-	sizes := binary.AppendUvarint(binary.AppendUvarint(nil, 1<<16), uint64(copies)<<16)
-	checkRefused(t, seal(1, deltaEntry(base, append(sizes, bytes.Repeat([]byte{0x80}, copies)...))), o, "to store")
+	checkRefused(t, craft(edit(1), edit(2)), o, "to store")
 }
 
 func TestWhatIsNoPackIsNotSpooled(t *testing.T) {

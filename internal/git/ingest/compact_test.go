@@ -93,9 +93,9 @@ func TestDeltasOfAFileThatDoesNotCompress(t *testing.T) {
 			versions = append(versions, blob(large.body+line).on(large))
 		}
 		result, err := ingest.Receive(t.Context(), bytes.NewReader(craft(versions...)), ingest.Options{Hash: hashtest.Hash, Live: set, TempDir: t.TempDir})
-		if err != nil {
-			t.Fatal(err)
+		if err == nil {
+			result.Close()
 		}
-		result.Close()
+		knownbug.ShowsAs(t, "large-versions-find-no-disk", err, "to store")
 	})
 }

@@ -23,8 +23,8 @@ type Limits struct {
 	// its own length. The default is 4 GiB, or expansionRatio times PackBytes if less.
 	ExpansionBytes int64
 	// A delta that is too large or too deep is stored whole. Such objects may take
-	// RewriteBytes, plus rewriteRatio times the length of the pack and of their
-	// bases in the repository, as if it had brought those. The default, 64 MiB, fits any one that is too deep.
+	// RewriteBytes, plus rewriteRatio times the pack's length, plus as much as their
+	// bases in the repository do. The default, 64 MiB, fits any one that is too deep.
 	RewriteBytes int64
 }
 

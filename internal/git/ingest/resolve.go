@@ -304,7 +304,7 @@ type rewriter struct{ *worker }
 
 func (w rewriter) Write(p []byte) (int, error) {
 	sent, made := int64(len(w.input)), w.rewritten.Add(int64(len(p)))
-	allowed := w.Limits.RewriteBytes + rewriteRatio*(sent+w.baseBytes.Load())
+	allowed := w.Limits.RewriteBytes + rewriteRatio*sent + w.baseBytes.Load()
 	switch {
 	case sent+made > w.Limits.PackBytes:
 		return 0, refuse("as it would be stored, the pack is over the limit of %s; "+InParts, inUnits(w.Limits.PackBytes))
