@@ -228,7 +228,7 @@
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
 1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
-1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md) (partly fixed)
+1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
@@ -1049,6 +1049,7 @@
 1. [Pushes that a limit refused were logged, and used up the owner's room](bugs/fixed/refusals-fill-the-owner.md)
 1. [Refused changes kept a repository from being deleted](bugs/fixed/refusals-starve-a-deletion.md)
 1. [The objects of a refused landing were served, if they were over 1 MiB](bugs/fixed/refused-landing-served.md)
+1. [A refused LFS object was taken for an outage, and a mirror copied nothing](bugs/fixed/refused-lfs-object-is-taken-for-an-outage.md)
 1. [A clone from a healthy server failed when another server died](bugs/fixed/relayed-clone-breaks.md)
 1. [A `gc` failed when another server died](bugs/fixed/relayed-gc.md)
 1. [A clone of a release branch was sent all of main again](bugs/fixed/release-branch-fetches-all-again.md)

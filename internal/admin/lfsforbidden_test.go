@@ -22,8 +22,12 @@ func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
 	work.Git("checkout", "main")
 	w.run("import", "acme/web", work.Dir)
 	getsMain := func(status int) bool {
+		var uploads atomic.Int64
 		target := newHost(t, work, func(answer http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodPut {
+			if r.Method == http.MethodPut && uploads.Add(1)%2 == 1 { // That is no outage, beside a refusal.
+				answer.Header().Set("Retry-After", "0")
+				answer.WriteHeader(http.StatusTooManyRequests)
+			} else if r.Method == http.MethodPut {
 				answer.WriteHeader(status)
 			} else if strings.HasSuffix(r.URL.Path, "/batch") {
 				answer.Header().Set("Content-Type", "application/vnd.git-lfs+json")

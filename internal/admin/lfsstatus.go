@@ -40,10 +40,11 @@ func (r gitRemote) runLFS(ctx context.Context, args []string) error {
 			}
 		}
 	}
+	refusesOne := seen["413"] || seen["422"] || (seen["200"] && (seen["403"] || seen["507"])) // Such a host may also close the connection.
 	switch {
 	case err == nil && seen["422"]: // Git LFS only warns of that.
 		return fmt.Errorf("%s refused an LFS object (HTTP 422)", r.shown)
-	case err != nil && (seen["429"] || seen["500"] || seen["502"] || seen["503"] || seen["504"] || lfsUnanswered.MatchString(err.Error())):
+	case err != nil && !refusesOne && (seen["429"] || seen["500"] || seen["502"] || seen["503"] || seen["504"] || lfsUnanswered.MatchString(err.Error())):
 		return fmt.Errorf("%w\n(%w)", err, errLFSDown)
 	case err != nil && seen["200"] && strings.Contains(err.Error(), "batch response: "): // It speaks Git LFS, and the status may be an object's.
 		return err

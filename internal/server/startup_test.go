@@ -71,7 +71,7 @@ func TestServerDoesNotStartIfTheLevelPassesItMeanwhile(t *testing.T) {
 		}
 		return apply()
 	})
-	s := &server{metrics: prometheus.NewRegistry(), pinned: bucket.NewPinned(store), bucket: bucket.Monitored(store), served: &bucketcopy.Served{Bucket: store}, startup: new(startup), Config: Config{
+	s := &server{metrics: prometheus.NewRegistry(), pinned: bucket.NewPinned(store), late: &lateStart{Bucket: store}, bucket: bucket.Monitored(store), served: &bucketcopy.Served{Bucket: store}, startup: new(startup), Config: Config{
 		Self: cluster.Member{Name: "late", URL: "http://127.0.0.1:1"}, Gossip: cluster.GossipConfig{Listen: "127.0.0.1:0"},
 		Keys: must(auth.ParseKeys(auth.NewSecret())), CacheDir: t.TempDir(), Retain: time.Hour, Now: time.Now, Log: slog.New(slog.DiscardHandler),
 	}}
