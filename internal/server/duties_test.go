@@ -298,3 +298,35 @@ func TestNoServerLeavesTheRanksWhenTheStoreFailsAllAlike(t *testing.T) {
 		}
 	})
 }
+
+// One server fails at a time, and no request is repeated.
+func TestPassedChangeLandsThoughTheFirstServerCannotWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startDutyFleet(t)
+		defer f.strike(dutyServers, nil)
+		for sick := range dutyServers - 1 {
+			ids := map[string]string{}
+			for n := range 6 { // Some rank that server first.
+				repo := fmt.Sprintf("repos/acme/r%d-%d", sick, n)
+				f.do("PUT", repo, "")
+				f.do("POST", repo+"/commits", commitOf("first"))
+				ids[repo] = f.propose(repo)
+				f.do("PATCH", repo+"/settings", `{"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}]}]}`)
+				f.do("POST", repo+"/merges", `{"source": "topic", "target": "main", "wait_for_checks": true}`)
+			}
+			time.Sleep(time.Minute)
+			f.stores[sick].Intercept(storeFault{ops: []buckettest.Op{buckettest.Put, buckettest.Swap}}.hook)
+			for repo, id := range ids {
+				f.do("POST", repo+"/checks", `{"commit": "`+id+`", "name": "ci", "state": "success"}`)
+			}
+			time.Sleep(2 * time.Minute)
+			for repo := range ids {
+				f.do("POST", repo+"/commits", `{"branch": "other", "base": "main", "message": "m", "files": [{"path": "other", "content": "1"}]}`)
+				if status, _ := f.ask("GET", repo+"/files/topic", ""); status != http.StatusOK {
+					t.Errorf("while s%d cannot write, the change of %s still waits after two minutes", sick, repo)
+				}
+			}
+			f.stores[sick].Intercept(nil)
+		}
+	})
+}

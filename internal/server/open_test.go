@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/knownbug"
-	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cluster"
 	"kedge.dev/kedge/internal/log/wal"
@@ -25,21 +24,6 @@ const openRepo wal.Repo = "acme/app"
 
 func isWrite(call buckettest.Call) bool {
 	return call.Op == buckettest.Put || call.Op == buckettest.Swap
-}
-
-// failWrites makes the server's writes under a prefix fail, until the story ends.
-func (n *node) failWrites(prefix string) {
-	n.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-		if isWrite(call) && strings.HasPrefix(call.Key, prefix) {
-			time.Sleep(time.Second)
-			return bucket.ErrUnavailable
-		}
-		return apply()
-	})
-	n.Cleanup(func() {
-		n.store.Intercept(nil)
-		time.Sleep(time.Minute)
-	})
 }
 
 // startMesh returns servers in the order of every repository's ranking.
@@ -70,35 +54,6 @@ func (s *site) startMesh(havePeers bool, names ...string) (nodes []*node) {
 }
 
 func isUnknown(err error) bool { return err != nil && strings.Contains(err.Error(), "unknown_outcome") }
-
-func TestPassedChangeLandsThoughTheFirstServerCannotWrite(t *testing.T) {
-	lands := func(canWrite bool) (landed bool) {
-		atSite(t, func(s *site) {
-			nodes := s.startMesh(true, "a", "b")
-			n, api := nodes[1], apiOf(openRepo)
-			n.create(openRepo)
-			n.do("POST "+api+"/commits", `{"branch": "topic", "base": "main", "message": "m", "files": [{"path": "change", "content": "1"}]}`)
-			n.do("PATCH "+api+"/settings", `{"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}]}]}`)
-			n.do("POST "+api+"/merges", `{"source": "topic", "target": "main", "wait_for_checks": true}`)
-			time.Sleep(time.Minute)
-			if !canWrite {
-				nodes[0].failWrites("")
-			}
-			n.do("POST "+api+"/checks", fmt.Sprintf(`{"commit": %q, "name": "ci", "state": "success"}`, idIn(n.do("GET "+api+"/refs/topic", ""))))
-			time.Sleep(10 * time.Minute)
-			n.do("POST "+api+"/commits", `{"branch": "other", "base": "main", "message": "m", "files": [{"path": "other", "content": "1"}]}`)
-			_, err := n.ask("GET "+api+"/files/change", "")
-			landed = err == nil
-		})
-		return landed
-	}
-	if !lands(true) {
-		t.Fatal("the change does not land on a sound cluster")
-	}
-	if !lands(false) {
-		t.Error("the change still waits after ten minutes")
-	}
-}
 
 // Each commit has a branch of its own, so that only the log is raced for.
 func TestServersWithoutPeersKnowEveryOutcomeOnASlowStore(t *testing.T) {

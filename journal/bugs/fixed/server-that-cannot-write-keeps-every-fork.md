@@ -13,3 +13,4 @@
 - **Cost:** Nothing until a call has failed. Then six small calls in 6 s at most, and as many for a peer that asks.
 - **Limits:** A fault of one server that spares the trial's keys, such as one of a single owner's prefix, moves no work. Servers of format 9 neither stand aside nor answer the question.
 - **Test:** `TestEveryDutyPassesToTheOneServerThatTheStoreServes`, `TestEveryUseOfTheRanksIsAmongTheDuties` and `TestNoServerLeavesTheRanksWhenTheStoreFailsAllAlike` in `server`.
+  `TestPassedChangeLandsThoughTheFirstServerCannotWrite` ran on mock peers whose ranks cannot change. It now runs on whole servers, allows two minutes and not ten, and fails without the fix.
