@@ -1,10 +1,10 @@
 package propose
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,17 +20,22 @@ import (
 )
 
 // Once a change has been submitted, a failure to write it can only be called unknown. So a change that gets no verdict raises
-// two doubts, and each is settled by a trial before another change is submitted. See journal/bugs/fixed/part-of-the-store-is-full.md.
+// three doubts, and each is settled by a trial before another change is submitted. No change is judged by another repository's keys.
+// See journal/bugs/fixed/part-of-the-store-is-full.md.
 //
 //   - That of its repository is settled by writes under that repository's prefixes, and by the record that its index still carries.
-//   - That of all the others is settled by the next of them to change. Its trial also spreads keys over the store's shards.
+//   - While that of its owner stands, each of the owner's repositories has that trial for itself. The first to pass settles it.
+//   - That of the store is settled by keys that are nobody's, which are also spread over the store's shards.
 
 const (
-	// spreadKeys miss one shard of eight once in 70 trials.
-	spreadKeys      = 32
-	maxDoubtedRepos = 1 << 16
-	// A trial ends in time for a refusal within 15 s.
+	// The spread writes go one after another, and no further one follows after spreadTime. So a slow store gets few.
+	// All of them miss one shard of four once in 30 trials.
+	spreadKeys = 12
+	spreadTime = 400 * time.Millisecond
+	maxDoubts  = 1 << 16
+	// A trial ends in time for a refusal within 15 s, and so does the wait for two.
 	trialTimeout = 12 * time.Second
+	checkTimeout = trialTimeout + time.Second
 	// trialGap is how long [Set.WhileWritable] waits between trials. The first comes in time to fail before a verdict is given up.
 	trialGap = 3 * time.Second
 )
@@ -42,12 +47,13 @@ type doubts struct {
 	raised atomic.Bool
 	trials singleflight.Group
 
-	mu     sync.Mutex
-	others doubt
-	// repos has a *doubt for each [wal.Repo].
-	repos *simplelru.LRU
-	// failing is a key that was not written though one beside it was, so that no later trial misses its shard.
-	failing string
+	mu    sync.Mutex
+	store doubt
+	// named has a *doubt for each [wal.Repo], and for each owner, whose name is a string.
+	named *simplelru.LRU
+
+	// nextKey belongs to the trial of the store. It stays at a key that has failed, so that no later trial misses that shard.
+	nextKey int
 }
 
 type doubt struct {
@@ -59,27 +65,30 @@ type doubt struct {
 // raise ignores a change that was already waiting when a trial passed. So an overload costs a trial in 12 s, and not one for each change.
 func (d *doubt) raise(sent time.Time) { d.stands = d.stands || !sent.Before(d.cleared) }
 
-// ofLocked returns the doubt of a repository.
-func (d *doubts) ofLocked(repo wal.Repo) *doubt {
-	if d.repos == nil {
-		d.repos, _ = simplelru.NewLRU(maxDoubtedRepos, nil) // The size is positive.
+// ofLocked returns the doubt of a repository or an owner.
+func (d *doubts) ofLocked(name any) *doubt {
+	if d.named == nil {
+		d.named, _ = simplelru.NewLRU(maxDoubts, nil) // The size is positive.
 	}
-	own, ok := d.repos.Get(repo)
+	own, ok := d.named.Get(name)
 	if !ok {
 		own = new(doubt)
-		d.repos.Add(repo, own)
+		d.named.Add(name, own)
 	}
 	return own.(*doubt)
 }
 
-func (d *doubts) standing(repo wal.Repo) (own, others bool) {
+func (d *doubts) standing(repo wal.Repo) (ofStore, ofRepo bool) {
 	if !d.raised.Load() {
 		return false, false
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	found, ok := d.repos.Peek(repo)
-	return ok && found.(*doubt).stands, d.others.stands
+	stands := func(name any) bool {
+		found, ok := d.named.Peek(name)
+		return ok && found.(*doubt).stands
+	}
+	return d.store.stands, stands(repo) || stands(repo.Owner())
 }
 
 // DoubtWritable notes that a change to a repository, which was sent at a time, could not be written.
@@ -88,7 +97,8 @@ func (s *Set) DoubtWritable(repo wal.Repo, sent time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.ofLocked(repo).raise(sent)
-	d.others.raise(sent)
+	d.ofLocked(repo.Owner()).raise(sent)
+	d.store.raise(sent)
 	d.raised.Store(true)
 }
 
@@ -105,15 +115,19 @@ func (s *Set) CheckWritable(ctx context.Context, repo wal.Repo) (err error) {
 		return bucket.ErrNoWrites
 	}
 	defer func(begun time.Time) { bucket.SpendOver(ctx, bucket.GiveUpAfter, begun, err) }(time.Now())
-	own, others := s.doubts.standing(repo)
-	if own {
-		if err := s.shareTrial(ctx, string(repo), repo, s.tryRepo); err != nil {
+	ofStore, ofRepo := s.doubts.standing(repo)
+	if !ofStore && !ofRepo {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, checkTimeout, bucket.ErrNoWrites)
+	defer cancel()
+	if ofStore { // It comes first, so that an outage of the whole store costs no trial for each repository.
+		if err := s.shareTrial(ctx, wal.TrialRepo, s.tryStore); err != nil {
 			return err
 		}
-		_, others = s.doubts.standing(repo)
 	}
-	if others {
-		return s.shareTrial(ctx, "", repo, s.tryOthers)
+	if _, ofRepo = s.doubts.standing(repo); ofRepo {
+		return s.shareTrial(ctx, repo, s.tryRepo)
 	}
 	return nil
 }
@@ -124,7 +138,7 @@ func (s *Set) WhileWritable(ctx context.Context, repo wal.Repo) (_ context.Conte
 	go func() {
 		for begun, gap := time.Now(), trialGap/2; clock.Sleep(ctx, gap); gap = trialGap {
 			// A store that refuses at once has as long to recover as one that is silent.
-			if err := s.shareTrial(ctx, string(repo), repo, s.tryRepo); err != nil && time.Since(begun) >= bucket.GiveUpAfter {
+			if err := s.shareTrial(ctx, repo, s.tryRepo); err != nil && time.Since(begun) >= bucket.GiveUpAfter {
 				cancel(err)
 			}
 		}
@@ -132,9 +146,9 @@ func (s *Set) WhileWritable(ctx context.Context, repo wal.Repo) (_ context.Conte
 	return ctx, func() { cancel(nil) }
 }
 
-// shareTrial waits for the trial of a name, which outlives any one caller.
-func (s *Set) shareTrial(ctx context.Context, name string, repo wal.Repo, try func(context.Context, wal.Repo) error) error {
-	trial := s.doubts.trials.DoChan(name, func() (any, error) {
+// shareTrial waits for the trial of a repository's keys, which outlives any one caller.
+func (s *Set) shareTrial(ctx context.Context, repo wal.Repo, try func(context.Context, wal.Repo) error) error {
+	trial := s.doubts.trials.DoChan(string(repo), func() (any, error) {
 		ctx, cancel := context.WithTimeout(s.tasks.Context(), trialTimeout)
 		defer cancel()
 		err := guard.Run(func() error { return try(ctx, repo) })
@@ -153,18 +167,30 @@ func (s *Set) shareTrial(ctx context.Context, name string, repo wal.Repo, try fu
 	}
 }
 
-// tryRepo makes the kinds of call that a change does. No swap follows one whose record has not been written.
-func (s *Set) tryRepo(ctx context.Context, repo wal.Repo) error {
-	begun := time.Now()
+// tryPrefixes begins the kinds of call that a change makes.
+func (s *Set) tryPrefixes(ctx context.Context, repo wal.Repo, dataKey string) (_ *errgroup.Group, writing context.Context) {
 	writes, writing := errgroup.WithContext(ctx)
 	writes.Go(guard.Func(func() error { return bucket.TryPut(writing, s.storage, bucket.TrialKey) }))
 	writes.Go(guard.Func(func() error { return bucket.TrySwap(writing, s.storage, repo.TrialIndexKey()) }))
-	writes.Go(guard.Func(func() error { return s.tryKeys(writing, repo.TrialKey(0)) }))
 	writes.Go(guard.Func(func() error {
-		if err := bucket.Look(writing, s.storage, repo.TrialKey(0), bucket.AnyStore()); errors.Is(err, bucket.ErrUnavailable) {
+		if err := bucket.Look(writing, s.storage, dataKey, bucket.AnyStore()); errors.Is(err, bucket.ErrUnavailable) {
 			return fmt.Errorf("%w: %w", errNoReads, err)
 		}
 		return nil
+	}))
+	return writes, writing
+}
+
+// tryRepo also writes the record that the index carries, since no swap follows one whose record has not been written.
+func (s *Set) tryRepo(ctx context.Context, repo wal.Repo) error {
+	begun, key := time.Now(), repo.TrialKey(0)
+	writes, writing := s.tryPrefixes(ctx, repo, key)
+	writes.Go(guard.Func(func() error {
+		err := bucket.TryPut(writing, s.storage, key)
+		if err == nil {
+			s.deleteTrials(key)
+		}
+		return err
 	}))
 	writes.Go(guard.Func(func() error {
 		p := s.Open(repo)
@@ -182,6 +208,7 @@ func (s *Set) tryRepo(ctx context.Context, repo wal.Repo) error {
 	defer d.mu.Unlock()
 	if err == nil {
 		*d.ofLocked(repo) = doubt{cleared: begun}
+		d.ofLocked(repo.Owner()).stands = false
 	} else {
 		d.ofLocked(repo).stands = true
 	}
@@ -189,55 +216,37 @@ func (s *Set) tryRepo(ctx context.Context, repo wal.Repo) error {
 	return err
 }
 
-// tryOthers takes a repository that is not in doubt itself. It sends many writes only to a store that has just taken a few.
-func (s *Set) tryOthers(ctx context.Context, repo wal.Repo) error {
+// tryStore takes the name that is nobody's.
+func (s *Set) tryStore(ctx context.Context, repo wal.Repo) error {
 	d, begun := &s.doubts, time.Now()
-	d.mu.Lock()
-	failing := d.failing
-	d.mu.Unlock()
-	var again errgroup.Group
-	if failing != "" {
-		again.Go(guard.Func(func() error { return s.tryKeys(ctx, failing) }))
+	if d.nextKey == 0 {
+		d.nextKey = (1 + rand.N(1<<22)) << 8 // Stores limit the writes of one key, so servers must differ.
 	}
-	if err := cmp.Or(s.tryRepo(ctx, repo), again.Wait()); err != nil {
-		return err
-	}
-	keys := make([]string, spreadKeys)
-	for i := range keys {
-		keys[i] = repo.TrialKey(1 + i)
-	}
-	err := s.tryKeys(ctx, keys...)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if failed, ok := errors.AsType[failedKey](err); ok {
-		d.failing = failed.key
-	} else if err == nil {
-		d.others, d.failing = doubt{cleared: begun}, ""
-	}
-	return err
-}
-
-type failedKey struct {
-	error
-	key string
-}
-
-func (f failedKey) Unwrap() error { return f.error }
-
-// tryKeys deletes the keys again. A sweep deletes any that stay, or land late.
-func (s *Set) tryKeys(ctx context.Context, keys ...string) error {
-	var writes errgroup.Group
-	for _, key := range keys {
-		writes.Go(guard.Func(func() error {
-			if err := bucket.TryPut(ctx, s.storage, key); err != nil {
-				return failedKey{err, key}
+	var written []string
+	writes, writing := s.tryPrefixes(ctx, repo, repo.TrialKey(d.nextKey))
+	writes.Go(guard.Func(func() error {
+		for ; len(written) == 0 || (len(written) < spreadKeys && time.Since(begun) < spreadTime); d.nextKey++ {
+			key := repo.TrialKey(d.nextKey)
+			if err := bucket.TryPut(writing, s.storage, key); err != nil {
+				return err
 			}
-			return nil
-		}))
-	}
+			written = append(written, key)
+		}
+		return nil
+	}))
 	err := writes.Wait()
-	if err == nil || len(keys) > 1 {
-		s.tasks.Go(func() { _ = s.storage.Delete(s.tasks.Context(), keys...) })
+	if len(written) > 0 {
+		s.deleteTrials(written...)
+	}
+	if err == nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.store = doubt{cleared: begun}
 	}
 	return err
+}
+
+// deleteTrials leaves to a sweep any that stay, or land late.
+func (s *Set) deleteTrials(keys ...string) {
+	s.tasks.Go(func() { _ = s.storage.Delete(s.tasks.Context(), keys...) })
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -308,6 +310,67 @@ func TestRepositoryWhoseKeysFailIsRefusedAlone(t *testing.T) {
 				if end, took := s.commitTo(repos[i%2]); end != want {
 					s.Errorf("while %s fails, commit %d %s after %v; want %s", prefix, i, end, took, want)
 				}
+			}
+		})
+	}
+}
+
+// The sound repository's commit comes while a failing one's is being judged.
+func TestFailingRepositoriesGetNoOtherRefused(t *testing.T) {
+	for _, sound := range []wal.Repo{"many/sound", "other/sound"} {
+		for _, how := range []failure{silent, erring, overQuota} {
+			inOutageScene(t, "", doorRow{}, func(s *outageScene) {
+				s.do(s.other, "PUT", apiOf(sound), "")
+				repos := s.withRepos(4)
+				s.driver.suffer(storePart{"data/many/n", true}.failing(how))
+				s.commitTo(repos[0])
+				for _, repo := range repos[1:] {
+					var failing sync.WaitGroup
+					failing.Go(func() {
+						_, _ = s.try(s.tested, "POST", apiOf(repo)+"/commits", text(adding(wal.NewNonce().String())))
+					})
+					time.Sleep(time.Millisecond)
+					if end, took := s.commitTo(sound); end != succeeded || took > time.Second {
+						s.Errorf("while others' writes are %s, a commit to %s %s after %v", how, sound, end, took)
+					}
+					failing.Wait()
+				}
+			})
+		}
+	}
+}
+
+func TestOwnerWhoseKeysFailHasOneUnknownOutcome(t *testing.T) {
+	inOutageScene(t, "", doorRow{}, func(s *outageScene) {
+		s.do(s.other, "PUT", apiOf("other/sound"), "")
+		repos := s.withRepos(3)
+		s.driver.suffer(storePart{"data/many/", true}.failing(silent))
+		for i, want := range []ending{unknown, refused, refused} {
+			if end, took := s.commitTo(repos[i]); end != want {
+				s.Errorf("commit %d %s after %v; want %s", i, end, took, want)
+			}
+			if end, took := s.commitTo("other/sound"); end != succeeded {
+				s.Errorf("another owner's commit %s after %v", end, took)
+			}
+		}
+	})
+}
+
+func TestUnknownOutcomeDrawsFewTrialWritesFromASlowStore(t *testing.T) {
+	for latency, most := range map[time.Duration]int{0: 12, 250 * time.Millisecond: 2} {
+		inOutageScene(t, "", doorRow{}, func(s *outageScene) {
+			s.do(s.other, "PUT", apiOf("other/sound"), "")
+			s.tested.server.replicas.DoubtWritable("many/n0", time.Now())
+			var trials atomic.Int64
+			s.driver.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
+				if call.Op == buckettest.Put && wal.IsStopKey(call.Key) {
+					trials.Add(1)
+					time.Sleep(latency)
+				}
+				return apply()
+			})
+			if end, _ := s.commitTo("other/sound"); end != succeeded || trials.Load() == 0 || int(trials.Load()) > most {
+				s.Errorf("with writes of %v, a commit %s after %d trials; want 1 to %d", latency, end, trials.Load(), most)
 			}
 		})
 	}

@@ -11,6 +11,9 @@ func (r Repo) IsStopKey(key string) bool {
 	return ours && (len(name) == 2*len(Nonce{}) || len(name) == 4*len(Nonce{})) && strings.Trim(name, "0123456789abcdef") == ""
 }
 
+// TrialRepo only gives prefixes to the trials that are of no repository.
+const TrialRepo Repo = ReservedOwner + "/trial"
+
 // TrialKey returns the nth key for a write that only shows whether the store takes a repository's data. The sweeps of every release delete it.
 func (r Repo) TrialKey(n int) string {
 	return fmt.Sprintf("%sstopped/%0*x", r.DataPrefix(), 2*len(Nonce{}), n)

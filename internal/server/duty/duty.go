@@ -29,8 +29,6 @@ import (
 
 const (
 	trialCall = "store-trial"
-	// trialRepo only gives the trials' keys their prefixes.
-	trialRepo wal.Repo = wal.ReservedOwner + "/trial"
 
 	// A trial has trialTime. The one that sends a server aside has twice that, so that a store which is slow for all sends none.
 	trialTime = 3 * time.Second
@@ -156,7 +154,7 @@ func (f *Fitness) shareTrial() error {
 func (f *Fitness) try(limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(f.ctx, limit)
 	defer cancel()
-	index, data := trialRepo.TrialIndexKey(), trialRepo.TrialKey(int(cluster.Score(0, f.peers.Self())&math.MaxInt32))
+	index, data := wal.TrialRepo.TrialIndexKey(), wal.TrialRepo.TrialKey(int(cluster.Score(0, f.peers.Self())&math.MaxInt32))
 	var calls errgroup.Group
 	for _, call := range []func() error{
 		func() error { return bucket.TrySwap(ctx, f.store, index) },
