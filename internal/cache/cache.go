@@ -3,7 +3,7 @@
 //
 // Each stored file is one sparse local file, mapped into memory, with whichever of its blocks have been
 // put there. When they or the scratch files beside them need room (room.go), blocks are evicted one by one (tier.go).
-// What the disk refuses goes to a small tier in memory, so a full or broken disk only costs time.
+// What the disk refuses goes to a small tier in memory, so a full, broken or stalled disk only costs time.
 //
 // The disk is disposable. Nothing is synced and there is no record of what is there: a block that an earlier
 // run left is used if it matches its hash, or the checksum of bytes that did (checksums.go). An idle cache runs no goroutine.
@@ -81,6 +81,7 @@ func Open(dir string, limitBytes int64) (*Cache, error) {
 	c.checksums.slots = uint64(min(limitBytes/bytesPerSlot+1, maxSlots))
 	c.limitBytes, c.limitFiles = limitBytes, maxOpenFiles
 	c.temp = scratch.Watch(folder.tempDir, c.fit, c.probe.isStalled)
+	c.checksums.disk = c.temp
 	for _, l := range found {
 		c.disk.add(l.usedBytes)
 	}
@@ -114,9 +115,7 @@ func (c *Cache) Close() error {
 // TempDir returns a folder for scratch files, which Open empties. Call it for each
 // use: it restores a folder that was wiped.
 func (c *Cache) TempDir() string {
-	if !c.probe.isStalled() {
-		_ = c.folder.prepare() // The caller meets the same error on creating a file.
-	}
+	_ = c.temp.Do(c.folder.prepare, nil) // The caller meets the same error on creating a file.
 	return c.folder.tempDir
 }
 
@@ -196,6 +195,14 @@ func (c *Cache) openHeir() bool {
 	return f != nil
 }
 
+// discard closes a file of this run, and removes it.
+func (c *Cache) discard(disk *os.File) {
+	c.temp.Clean(func() {
+		_ = disk.Close()
+		c.unlink(disk.Name())
+	})
+}
+
 // unlink removes a file of this run. If the disk refuses, Prune tries again.
 func (c *Cache) unlink(path string) {
 	if c.closed.Load() {
@@ -229,7 +236,7 @@ func (c *Cache) removeLeftover() bool {
 	if l.path == "" || c.closed.Load() {
 		return false
 	}
-	_ = os.Remove(l.path) // If the disk refuses, the next run tries again.
+	c.temp.Clean(func() { _ = os.Remove(l.path) }) // If the disk refuses, the next run tries again.
 	c.disk.add(-l.usedBytes)
 	c.tidy()
 	return true

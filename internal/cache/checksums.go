@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"kedge.dev/kedge/internal/bucket"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 type checksums struct {
 	path  string
 	slots uint64
+	disk  *scratch.Folder
 
 	mu sync.Mutex
 	// unwritten has new facts by their offset, and ticks is the age of the oldest.
@@ -69,13 +71,18 @@ func (c *checksums) tick(ticks int) {
 	if c.unwritten == nil || c.ticks < checksumTicks {
 		return
 	}
-	if file, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		for offset, fact := range c.unwritten {
+	facts := c.unwritten
+	c.unwritten = nil
+	_ = c.disk.Do(func() error {
+		file, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		for offset, fact := range facts {
 			_, _ = file.WriteAt(fact[:], offset)
 		}
-		_ = file.Close()
-	}
-	c.unwritten = nil
+		return file.Close()
+	}, nil)
 }
 
 // tidy keeps an empty cache from leaving any file.
@@ -86,5 +93,5 @@ func (c *Cache) tidy() {
 	c.checksums.mu.Lock()
 	defer c.checksums.mu.Unlock()
 	c.checksums.unwritten = nil
-	_ = os.Remove(c.checksums.path)
+	c.temp.Clean(func() { _ = os.Remove(c.checksums.path) })
 }

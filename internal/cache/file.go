@@ -229,6 +229,9 @@ func (f *File) hold(first, stop, change int) {
 // PutOnDisk stores block i, or writes it again where it is.
 func (f *File) PutOnDisk(i int, data []byte, pin bool) error {
 	c := f.cache
+	if c.temp.IsStalled() { // Or it would evict others for nothing.
+		return scratch.ErrStalled
+	}
 	if again, err := f.rewrite(i, data, pin); again {
 		return err
 	}
@@ -260,7 +263,7 @@ func (f *File) rewrite(i int, data []byte, pin bool) (bool, error) {
 	if !f.Has(i) || f.blocks[i].memory.Load() != nil {
 		return false, nil
 	}
-	_, err := f.disk.WriteAt(data, f.start(i))
+	err := f.writeBlockLocked(i, data)
 	if err == nil && pin {
 		f.pinLocked(i)
 	}
@@ -282,8 +285,7 @@ func (f *File) put(i int, data []byte, pin bool, to *tier) (err error) {
 		f.dropLocked(i)
 		memory = new(slices.Clone(data))
 	} else if err = f.openLocked(); err == nil {
-		// Through the mapping, a full disk would be a SIGBUS rather than an error.
-		_, err = f.disk.WriteAt(data, f.start(i))
+		err = f.writeBlockLocked(i, data)
 	}
 	if err != nil {
 		to.add(-f.length(i))
@@ -301,6 +303,25 @@ func (f *File) put(i int, data []byte, pin bool, to *tier) (err error) {
 		f.enterLocked(i, cached)
 	}
 	return nil
+}
+
+func (f *File) writeBlockLocked(i int, data []byte) error {
+	if f.blocks[i].state.Load() != absent {
+		data = slices.Clone(data) // A write that is left must not replace the block with the next use of its buffer.
+	}
+	return f.writeLocked(data, f.start(i))
+}
+
+// writeLocked avoids the mapping, through which a full disk would be a SIGBUS rather than an error.
+func (f *File) writeLocked(data []byte, offset int64) error {
+	return f.cache.temp.Do(func() error {
+		_, err := f.disk.WriteAt(data, offset)
+		return err
+	}, nil)
+}
+
+func (f *File) punchLocked(offset, length int64) {
+	f.cache.temp.Clean(func() { scratch.PunchHole(f.disk, offset, length) })
 }
 
 func (f *File) enterLocked(i int, state uint32) {
@@ -348,7 +369,7 @@ func (f *File) dropLocked(i int) {
 		return
 	}
 	if own := min(f.length(i), f.size-f.sharedBytes-f.start(i)); b.memory.Load() == nil && own > 0 {
-		scratch.PunchHole(f.disk, f.start(i), own)
+		f.punchLocked(f.start(i), own)
 	}
 	f.uncountLocked(i)
 	b.state.Store(absent)
@@ -369,20 +390,29 @@ func (f *File) openLocked() error {
 	if c.openFiles.Add(1) > c.limitFiles {
 		return errCrowded
 	}
-	if err := c.folder.prepare(); err != nil {
-		return err
-	}
 	path := left.path
 	if path == "" {
 		path = c.folder.newPath(f.name) + c.folder.label(f.key)
 	}
-	disk, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	var disk *os.File
+	err := c.temp.Do(func() (err error) {
+		if err = c.folder.prepare(); err == nil {
+			disk, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		}
+		return err
+	}, func() {
+		_ = disk.Close() // A nil file only gives an error.
+		if left.path == "" {
+			c.unlink(path)
+		}
+	})
 	if err != nil {
 		return err
 	}
 	mapped, err := syscall.Mmap(int(disk.Fd()), 0, int(f.size), syscall.PROT_READ, syscall.MAP_SHARED)
 	if err != nil {
-		return errors.Join(os.NewSyscallError("mmap", err), disk.Close(), os.Remove(path))
+		c.discard(disk)
+		return os.NewSyscallError("mmap", err)
 	}
 	f.disk = disk
 	f.mapped = mapped
@@ -390,7 +420,7 @@ func (f *File) openLocked() error {
 	var foundBytes int64
 	for i := 0; left.path != "" && i < len(f.blocks); i++ {
 		if f.Has(i) { // It is in memory.
-			scratch.PunchHole(disk, f.start(i), f.length(i))
+			f.punchLocked(f.start(i), f.length(i))
 		} else if data, err := disk.Seek(f.start(i), unix.SEEK_DATA); err == nil && data < f.start(i)+f.length(i) {
 			foundBytes += f.length(i)
 			f.enterLocked(i, unchecked)
@@ -465,11 +495,9 @@ func (f *File) remove() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.disk != nil {
-		// Neither can fail in a way that matters to a cache.
-		_ = syscall.Munmap(f.mapped)
-		_ = f.disk.Close()
+		_ = syscall.Munmap(f.mapped) // It cannot fail in a way that matters to a cache.
 		f.cache.openFiles.Add(-1)
-		f.cache.unlink(f.disk.Name())
+		f.cache.discard(f.disk)
 	}
 	f.cache.disk.add(-f.trailerBytes)
 	f.cache.trailerBytes.Add(-f.trailerBytes)

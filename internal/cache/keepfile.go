@@ -49,7 +49,7 @@ func (c *Cache) saveKeeps() {
 	defer c.keepFile.writing.Unlock()
 	if !c.closed.Load() && c.keepFile.isStale.Load() {
 		c.keepFile.isStale.Store(false)
-		if err := c.writeKeeps(); err != nil {
+		if err := c.temp.Do(c.writeKeeps, nil); err != nil {
 			c.keepFile.isStale.Store(true)
 		}
 	}

@@ -44,7 +44,7 @@ func (f *File) writeTrailer(isLost bool) {
 	f.mu.RLock()
 	due := isDue()
 	f.mu.RUnlock()
-	if !due {
+	if !due || c.temp.IsStalled() {
 		return
 	}
 	start, data := t.Offset, t.Bytes
@@ -63,5 +63,5 @@ func (f *File) writeTrailer(isLost bool) {
 	c.disk.add(-f.trailerBytes)
 	c.trailerBytes.Add(int64(len(data)) - f.trailerBytes)
 	f.trailerBytes, f.sharedBytes = int64(len(data)), f.size-start
-	_, _ = f.disk.WriteAt(data, start) // Only a repair would miss it.
+	_ = f.writeLocked(data, start) // Only a repair would miss it.
 }

@@ -327,7 +327,7 @@ func TestFailingRepositoriesGetNoOtherRefused(t *testing.T) {
 				for _, repo := range repos[1:] {
 					var failing sync.WaitGroup
 					failing.Go(func() {
-						_, _ = s.try(s.tested, "POST", apiOf(repo)+"/commits", text(adding(wal.NewNonce().String())))
+						_, _ = s.try(s.tested, "POST", apiOf(repo)+"/commits", adding(wal.NewNonce().String()))
 					})
 					time.Sleep(time.Millisecond)
 					if end, took := s.commitTo(sound); end != succeeded || took > time.Second {
@@ -363,7 +363,7 @@ func TestUnknownOutcomeDrawsFewTrialWritesFromASlowStore(t *testing.T) {
 			s.tested.server.replicas.DoubtWritable("many/n0", time.Now())
 			var trials atomic.Int64
 			s.driver.store.Intercept(func(_ context.Context, call buckettest.Call, apply func() error) error {
-				if call.Op == buckettest.Put && wal.IsStopKey(call.Key) {
+				if call.Op == buckettest.Put && strings.Contains(call.Key, "/stopped/") {
 					trials.Add(1)
 					time.Sleep(latency)
 				}

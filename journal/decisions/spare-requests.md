@@ -49,5 +49,5 @@ Hedges were left as they are. They already had a budget of one in sixteen, which
 
 - Clients' first requests are not limited, so a store that stays too slow for them still builds a queue. [Credits](store-credit.md) bound that for pushes.
 - Each sender that waits times the store with a write, a read and a deletion. That was up to a fifth of the slow store's requests.
-- [A server that has had an unknown outcome tries the store with 32 writes.](../bugs/fixed/part-of-the-store-is-full.md) With that merged, a run failed 10 pushes and had 442 connections. Those trials were 150 writes a second for 2 s, once the store was back.
+- [A server that has had an unknown outcome tries the store with 32 writes.](../bugs/fixed/part-of-the-store-is-full.md) With that merged, a run failed 10 pushes and had 442 connections. Those trials were 150 writes a second for 2 s, once the store was back. [They are now few, and go one at a time.](../bugs/fixed/one-tenants-keys-refuse-others.md)
 - It was not run on 400 servers.

@@ -32,7 +32,12 @@ func (s *Spool) Discard() {
 }
 
 func (s *Spool) free(start, end int64) {
-	if PunchHole(s.file, start, end-start) {
+	file, punched := s.file, false
+	err := s.space.folder.Do(func() error {
+		punched = PunchHole(file, start, end-start)
+		return nil
+	}, nil)
+	if err == nil && punched {
 		bytes := min(end-start, s.takenBytes)
 		s.takenBytes -= bytes
 		s.space.giveBack(bytes)

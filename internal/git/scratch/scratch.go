@@ -270,13 +270,13 @@ func (s *Space) write(file *os.File, data []byte, takenBytes *int64) error {
 	*takenBytes += int64(len(data))
 	// Neither a Spool nor a region touches its data again after a failure.
 	s.folder.count(int64(len(data)))
-	return s.folder.await(func() error {
+	return s.folder.Do(func() error {
 		if s.folder != nil {
 			s.folder.makeRoom()
 		}
 		_, err := file.Write(data)
 		return err
-	}, func() {})
+	}, nil)
 }
 
 func (s *Space) giveBack(takenBytes int64) {
@@ -292,16 +292,9 @@ func (s *Space) create() (*os.File, error) {
 	if s.dir != nil {
 		dir = s.dir()
 	}
-	s.findFolder.Do(func() {
-		if f, ok := folders.Load(dir); ok {
-			s.folder = f.(*Folder)
-		}
-	})
-	if s.folder != nil && s.folder.isStalled() {
-		return nil, ErrStalled
-	}
+	s.findFolder.Do(func() { s.folder = FolderOf(dir) })
 	var file *os.File
-	err := s.folder.await(func() (err error) {
+	err := s.folder.Do(func() (err error) {
 		file, err = createNameless(dir)
 		return err
 	}, func() { _ = file.Close() }) // A nil file only gives an error.
@@ -312,7 +305,7 @@ func (s *Space) create() (*os.File, error) {
 }
 
 // release closes a file, which waits for the disk to free its blocks.
-func (s *Space) release(file *os.File) { _ = s.folder.await(file.Close, func() {}) }
+func (s *Space) release(file *os.File) { s.folder.Clean(func() { _ = file.Close() }) }
 
 func createNameless(dir string) (*os.File, error) {
 	file, err := os.CreateTemp(dir, "scratch-")

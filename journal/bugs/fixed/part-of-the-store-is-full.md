@@ -8,7 +8,7 @@
 - **Cause:** `Writable.Check` writes one fixed key, under neither prefix. That succeeds, and clears the doubt that the last push raised.
 - **Fix:** A change that gets no verdict raises two doubts, and a trial settles each before another change is submitted.
   That of its repository needs a write and a read under the repository's data, a swap beside its index, and the record that the index still carries, which no swap can pass. So one repository's failure refuses only that one.
-  That of all others is tried with the keys of the next of them to change, and with 32 more, to meet each shard. A key that fails there is part of every later trial, until it is written.
+  That of all others is tried with the keys of the next of them to change, and with 32 more, to meet each shard. A key that fails there is part of every later trial, until it is written. [That trial was later replaced.](one-tenants-keys-refuse-others.md)
   The swap has a condition that cannot hold, so nothing is left under `index/`. The other keys are under `stopped/`, which the sweeps of every release delete.
 - **Measured:** Three servers took 40 commits a second to 40 repositories, and one of three stores of data held its writes, or refused them, for 33 s. In the first 12 s, 404 and 385 ended unknown. In the next 3 s, 17 and 9 did, since each server must first have one of its own fail. After that none did.
   No request took over 12.1 s. Reads and `/readyz` never failed, and every commit that began after the fault succeeded.

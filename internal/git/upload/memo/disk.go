@@ -17,6 +17,7 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/base/phase"
+	"kedge.dev/kedge/internal/git/scratch"
 )
 
 // maxHalfValues bounds the index of one half of a Disk, which is in the heap.
@@ -31,6 +32,7 @@ type Key [20]byte
 // nil Disk remembers nothing.
 type Disk struct {
 	dir       string
+	folder    *scratch.Folder
 	halfBytes int64
 
 	mu         sync.RWMutex
@@ -56,7 +58,7 @@ type extent struct {
 // NewDisk returns a Disk that uses limitBytes under dir. A half that is dropped
 // takes room until the next garbage collection after its last Value is sent.
 func NewDisk(dir string, limitBytes int64) *Disk {
-	return &Disk{dir: dir, halfBytes: limitBytes / 2}
+	return &Disk{dir: dir, folder: scratch.FolderOf(dir), halfBytes: limitBytes / 2}
 }
 
 // Get returns the value remembered for key, having verified it.
@@ -115,11 +117,18 @@ func (d *Disk) Put(key Key, value []byte) {
 }
 
 func (d *Disk) put(key Key, length int, sum uint64, value io.WriterTo) {
+	if d.folder.IsStalled() { // Or it would drop a half for nothing.
+		return
+	}
 	to, offset, err := d.reserve(int64(length))
 	if err != nil {
 		return
 	}
-	if _, err := value.WriteTo(io.NewOffsetWriter(to.file, offset)); err != nil {
+	write := func() error {
+		_, err := value.WriteTo(io.NewOffsetWriter(to.file, offset))
+		return err
+	}
+	if d.folder.Do(write, nil) != nil {
 		return
 	}
 	d.mu.Lock()
@@ -137,7 +146,11 @@ func (d *Disk) reserve(length int64) (*mapping, int64, error) {
 		d.young, d.old = half{}, d.young
 	}
 	if d.young.file == nil {
-		file, err := newMapping(d.dir, d.halfBytes)
+		var file *mapping
+		err := d.folder.Do(func() (err error) {
+			file, err = newMapping(d.dir, d.halfBytes)
+			return err
+		}, nil)
 		if err != nil {
 			return nil, 0, err
 		}
