@@ -204,6 +204,7 @@
 #### Crash or hang
 
 1. [Not all of a server's memory is counted against --memory](bugs/open/memory-is-not-bounded-in-sum.md) (partly fixed)
+1. [A read waits for a disk that has stalled](bugs/open/read-hangs-on-a-stalled-disk.md)
 1. [Some long waits were seen once, and never traced](bugs/open/waits-that-were-not-traced.md)
 
 #### Broken promise
@@ -815,6 +816,7 @@
 1. [A commit of purged content held up its branch](bugs/fixed/purged-content-stalls-landings.md)
 1. [A large push waits for a disk that has just stalled](bugs/fixed/push-hangs-on-a-stalled-disk.md)
 1. [A writer's own push id made a server spin for ever, and a shared refusal was written to](bugs/fixed/push-id-spins.md)
+1. [A push of middling size still waited for a stalled disk](bugs/fixed/push-still-hangs-on-a-stalled-disk.md)
 1. [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bugs/fixed/readers-take-others-places.md)
 1. [A ref with a candidate's name and another value filled the log with refused steps](bugs/fixed/ref-with-a-candidates-name.md)
 1. [Tiny restores of large forks took a server past six times its memory](bugs/fixed/restores-fill-memory.md)
@@ -1009,6 +1011,7 @@
 1. [One repository's lost file failed the list of all, and so the backup of all](bugs/fixed/one-loss-stops-the-list.md)
 1. [One LFS object that the target refused stopped the mirror of every ref](bugs/fixed/one-refused-lfs-object-stops-a-mirror.md)
 1. [After a brief outage, one tenant's jam had the others' requests refused](bugs/fixed/one-tenants-jam.md)
+1. [One tenant's failing keys got every other's changes refused](bugs/fixed/one-tenants-keys-refuse-others.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
 1. [Seven things misled an operator](bugs/fixed/operator-is-misled.md)
 1. [An overload cut off pushes that were already logged](bugs/fixed/overload-cuts-off-logged-pushes.md)
