@@ -89,7 +89,6 @@ var bugs = []bug{
 		[]edit{
 			{"log/commit/swap.go", "\tm.contest.noAnswer(", "m.fail(bucket.ErrConflict)\nm.contest.noAnswer("},
 			{"log/commit/forward.go", "s.ctx.Err() != nil || !clock.Sleep", "s.ctx.Err() != nil || errors.Is(d.err, bucket.ErrConflict) || !clock.Sleep"},
-			{"propose/verdict.go", "import (\n", "import (\n\"kedge.dev/kedge/internal/bucket\"\n"},
 			{"propose/verdict.go", "p.set.tasks.Go(func() {\n\t\tdefer answered()\n\t\t_ = guard.Run(func() error { p.send(sending, proposal, known, timeline); return nil }) // Only the log can tell what became of it.\n\t\tansweredAt.Store(new(time.Now()))\n\t})", `
 				_ = guard.Run
 				deciding, lose := context.WithCancelCause(deciding)
