@@ -152,6 +152,7 @@
 1. [What an independent check found in committing and collection](reviews/commit-checked.md)
 1. [The bucket's copy, stray keys and collection in windows](reviews/copies-forks-and-collection.md)
 1. [The recorders on credits, appendices and layers](reviews/credits-and-layers-recorded.md)
+1. [What each way of carrying a repository over keeps](reviews/fates-of-stored-state.md)
 1. [Every run of the fault check, up to the first build of format 5](reviews/fault-checks-of-format-4.md)
 1. [Faults that had been described, but never staged](reviews/faults-without-a-script.md)
 1. [The files that users write, saved in other ways](reviews/files-that-users-write.md)
