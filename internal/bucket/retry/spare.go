@@ -25,6 +25,9 @@ type spares struct {
 	front     time.Time
 	frontTook time.Duration
 	spent     time.Time
+	// wasRepeat says that a repeat was the last to spend, and putOff is when a ping last could not.
+	wasRepeat bool
+	putOff    time.Time
 }
 
 // noteReply counts any end of a request that was not its sender's doing. An error leaves no work in the store either.
@@ -37,18 +40,26 @@ func (s *spares) noteReply(sent time.Time) {
 	}
 }
 
-// spend reports whether a spare request may be sent now.
+// spend reports whether a ping may be sent now.
 func (s *spares) spend() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.spendLocked()
+	if !s.spendLocked(false) {
+		s.putOff = time.Now()
+		return false
+	}
+	return true
 }
 
-func (s *spares) spendLocked() bool {
+// spendLocked has repeats take turns with pings. Otherwise a store that holds only writes would never be heard to answer.
+func (s *spares) spendLocked(isRepeat bool) bool {
+	if isRepeat && s.wasRepeat && time.Since(s.putOff) < spareGap {
+		return false
+	}
 	if s.front.Before(s.spent) && time.Since(s.spent) < spareGap {
 		return false
 	}
-	s.spent = time.Now()
+	s.spent, s.wasRepeat = time.Now(), isRepeat
 	return true
 }
 
@@ -59,5 +70,5 @@ func (s *spares) mayRepeat(since time.Time) bool {
 	if s.front.After(since) && time.Since(since) > 2*s.frontTook {
 		return true
 	}
-	return time.Since(s.replied) >= max(briefStallTimeout, s.frontTook) && s.spendLocked()
+	return time.Since(s.replied) >= max(briefStallTimeout, s.frontTook) && s.spendLocked(true)
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,5 +122,29 @@ func TestSlowStoreFailsNoCallOfAServerThatIsAskedIfItIsReady(t *testing.T) {
 		if m.Ready(t.Context()) == nil || m.LastCallFailed() {
 			t.Errorf("a call is said to have failed: %v", m.LastCallFailed())
 		}
+	})
+}
+
+func TestRepeatsOfHeldWritesLeavePingsTheirTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := bucket.Monitored(piped(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				_, _ = io.Copy(io.Discard, r.Body)
+				hang(w, r)
+			} else {
+				answerTruly(w, r)
+			}
+		}))
+		var writes sync.WaitGroup
+		for range 20 {
+			writes.Go(func() { _ = m.Put(t.Context(), "k", strings.NewReader("x"), 1) })
+			time.Sleep(3 * time.Millisecond)
+		}
+		time.Sleep(1200 * time.Millisecond) // The first repeat has gone out.
+		if err := m.Ready(t.Context()); err != nil {
+			t.Errorf("a store that serves reads gives %v", err)
+		}
+		writes.Wait()
+		time.Sleep(time.Minute)
 	})
 }
