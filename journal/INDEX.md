@@ -1066,6 +1066,7 @@
 1. [Every backup pass said to run `kedge repair`, which put nothing back](bugs/fixed/repair-skips-a-deleted-repos-derived-file.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
 1. [A repeated raise to level 10 did not finish the notes of the audit trail](bugs/fixed/repeated-raise-leaves-the-audit-trail-unguarded.md)
+1. [A store that held only writes could fail `/readyz`](bugs/fixed/repeats-starve-pings.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
 1. [Where all pings are late, a replica waits too long for a peer that has lost the store](bugs/fixed/replica-waits-for-a-stuck-owner.md)
 1. [A rescue dropped the inherited refs of a fork under a reused name](bugs/fixed/rescue-drops-a-reforks-own-branches.md)

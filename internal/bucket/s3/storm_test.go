@@ -140,7 +140,7 @@ func TestRepeatsOfHeldWritesLeavePingsTheirTurn(t *testing.T) {
 			writes.Go(func() { _ = m.Put(t.Context(), "k", strings.NewReader("x"), 1) })
 			time.Sleep(3 * time.Millisecond)
 		}
-		time.Sleep(1200 * time.Millisecond) // The first repeat has gone out.
+		time.Sleep(1215 * time.Millisecond) // The first repeat has gone out, and others ask sooner after each turn than a ping does.
 		if err := m.Ready(t.Context()); err != nil {
 			t.Errorf("a store that serves reads gives %v", err)
 		}
