@@ -167,7 +167,7 @@ func (w *swap) commit(m *machine) {
 	}
 	var added Added
 	head := w.head.stored()
-	head.took = max(w.took, w.recordTook)
+	head.took = max(w.took, w.recordTook, time.Microsecond) // Zero would say that it was not timed.
 	for _, b := range w.batches {
 		m.noteWritten(b.record)
 		added.RecordBytes += b.record.Size
