@@ -200,7 +200,10 @@
 
 #### Wrong answer
 
+1. [After a move, the ninth squash of one author and second can land again](bugs/open/moved-repository-forgets-the-ninth-squash.md)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
+1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
+1. [A waiting revert lands though a part of its change came back, or is dropped early](bugs/open/waiting-revert-is-judged-otherwise-than-documented.md)
 
 #### Crash or hang
 
@@ -524,6 +527,7 @@
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/fixed/mirror-push-of-a-new-ref-lands.md) (the contract)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
 1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)
+1. [After a move, a source that had merged a landed change brought it back](bugs/fixed/moved-repository-relands-a-merged-in-change.md)
 1. [After a move, a source with one more commit brought a reverted change back](bugs/fixed/moved-repository-relands-a-reverted-change.md)
 1. [A state's needs left out the tables of an erased fork](bugs/fixed/needs-omit-an-erased-forks-tables.md)
 1. [`gc` of a new repository failed while it was being cloned](bugs/fixed/new-repository-held-back.md)
@@ -625,7 +629,6 @@
 1. [`verify` and `repair` passed the lost pin of a deletion that had been undone](bugs/fixed/undone-deletions-pin-unchecked.md)
 1. [In a `merge=union` file, a repeated landing could be misjudged](bugs/fixed/union-misjudges-a-repeat.md)
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
-1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/fixed/unrecorded-landing-with-its-own-people.md)
 1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
 1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)
 1. [`kedge usage` listed a repository that had never existed](bugs/fixed/usage-lists-claimed-names.md)

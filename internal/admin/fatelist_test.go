@@ -136,7 +136,6 @@ var fieldFates = map[string]fate{
 	"Gate.SuccessorsFrom":   ofLog,
 	"Gate.Queues":           ofLog,
 	"Gate.Rules":            ofLog,
-	"Gate.Foreign":          ofFiles,
 
 	"Uploads4.Unfinished": ofLog, // A fork and an undelete reach these through their ancestors.
 	"Uploads4.Finished":   ofLog,

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"kedge.dev/kedge/lab/client"
 	"kedge.dev/kedge/lab/wire"
@@ -151,9 +150,7 @@ var (
 		for range 25_000 {
 			tip = b.commit(ours, tip)
 		}
-		// An older source might have landed before the history was pushed, and be refused.
-		source := b.commitAt(time.Now().Add(24*time.Hour).Unix(), version("\n", "\ntheirs"), root)
-		c.refs = []client.Update{{Ref: landedOn, New: tip}, {Ref: "refs/heads/source", New: source}}
+		c.refs = []client.Update{{Ref: landedOn, New: tip}, {Ref: "refs/heads/source", New: b.commit(version("\n", "\ntheirs"), root)}}
 		return root
 	})
 
@@ -221,15 +218,11 @@ func file(name string, id wire.ID) string   { return wire.FileMode + " " + name 
 func folder(name string, id wire.ID) string { return "40000 " + name + "\x00" + string(id[:]) }
 
 func (b *builder) commit(tree wire.ID, parents ...wire.ID) wire.ID {
-	return b.commitAt(1, tree, parents...)
-}
-
-func (b *builder) commitAt(unix int64, tree wire.ID, parents ...wire.ID) wire.ID {
 	body := fmt.Appendf(nil, "tree %s\n", tree)
 	for _, parent := range parents {
 		body = fmt.Appendf(body, "parent %s\n", parent)
 	}
-	return b.add(wire.Commit, fmt.Appendf(body, "author a <a@example.com> %d +0000\ncommitter a <a@example.com> %[1]d +0000\n\nmessage\n", unix))
+	return b.add(wire.Commit, append(body, "author a <a@example.com> 1 +0000\ncommitter a <a@example.com> 1 +0000\n\nmessage\n"...))
 }
 
 func (b *builder) noiseFiles(prefix string, count, size int) []string {

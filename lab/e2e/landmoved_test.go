@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 )
 
@@ -176,4 +177,77 @@ func TestSourceOfAnAmendedSquashCanLandAgain(t *testing.T) {
 		land(t, n.bob, remote, "strategy=squash")
 		checkSays(t, c.Clone(t, remote).Git("ls-files"), "other")
 	}
+}
+
+// Git makes the very commit that an earlier release did.
+func TestUnmarkedLandingWithItsOwnCommitterIsKnownWhereNoRecordIs(t *testing.T) {
+	c := start(t, config{})
+	n := newNews(t, c, "web", files{"other": "1"})
+	n.bob.Git("push", n.remote, "HEAD:refs/heads/topic")
+	n.ann.Git("fetch", n.remote, "topic")
+	n.ann.Git("merge", "--squash", "FETCH_HEAD")
+	n.ann.Git("commit", "-C", "FETCH_HEAD")
+	n.ann.Commit(files{"NEWS": "head\nabove\nmine\n\n"})
+	moved := c.Servers[0].Remote("acme/moved")
+	n.ann.Git("push", moved, "main")
+	said := pushToLand(n.bob, moved, "strategy=squash")
+	knownbug.ShowsIf(t, "unrecorded-landing-with-its-own-people", saysLanded.MatchString(said), said)
+}
+
+func TestSourceThatMergedALandedChangeIsRefusedWhereNoRecordIs(t *testing.T) {
+	c := start(t, config{})
+	remote, moved := c.Servers[0].Remote("acme/web"), c.Servers[0].Remote("acme/moved")
+	r := seed(t, c, remote, files{"f": "1"})
+	branch := func(name, from string, commits int) {
+		r.Git("checkout", "-q", "-b", name, from)
+		for n := range commits {
+			r.Commit(files{fmt.Sprint(name, "-", n): "1"})
+		}
+	}
+	branch("newer", "main", 1)
+	r.Git("push", remote, "newer:main")
+	sources := []string{"squash1", "squash2", "rebase1", "rebase2", "unlanded"}
+	for i, name := range sources {
+		branch(name, "main", 1+i%2)
+		branch("merged-"+name, "newer", 1)
+		r.Git("merge", "-q", "--no-edit", name)
+		if name != "unlanded" {
+			r.Git("push", "-o", "strategy="+name[:len(name)-1], remote, name+":refs/for/main")
+		}
+	}
+	r.Git("checkout", "-q", "main")
+	r.Git("pull", "-q", "--ff-only", remote, "main")
+	r.Git("revert", "--no-edit", "newer..main")
+	r.Git("push", moved, "main")
+	for _, name := range sources[:4] {
+		r.Fails("has already landed", "push", moved, "merged-"+name+":refs/for/main")
+	}
+	r.Git("push", moved, "merged-unlanded:refs/for/main")
+}
+
+func TestNinthCopyOfOneAuthorAndSecondIsKnownWhereNoRecordIs(t *testing.T) {
+	c := start(t, config{})
+	remote, moved := c.Servers[0].Remote("acme/web"), c.Servers[0].Remote("acme/moved")
+	r := seed(t, c, remote, files{"f": "1"})
+	r.Git("branch", "base")
+	for n := range 9 {
+		name := fmt.Sprint("task", n)
+		r.Git("checkout", "-q", "-b", name, "base")
+		r.Commit(files{name: "1"})
+		r.Git("commit", "-q", "--amend", "--no-edit", "--date=2020-01-01T00:00:00Z")
+		land(t, r, remote, "strategy=squash", "message=Do "+name)
+	}
+	r.Git("checkout", "-q", "main")
+	r.Git("pull", "-q", "--ff-only", remote, "main")
+	r.Git("revert", "--no-edit", "base..main")
+	r.Git("push", moved, "main")
+	repeat := func(source string) string {
+		r.Git("checkout", "-q", source)
+		return pushToLand(r, moved, "strategy=squash")
+	}
+	if said := repeat("task1"); saysLanded.MatchString(said) {
+		t.Errorf("the eighth has landed again: %s", said)
+	}
+	said := repeat("task0")
+	knownbug.ShowsIf(t, "moved-repository-forgets-the-ninth-squash", saysLanded.MatchString(said), said)
 }

@@ -87,7 +87,6 @@ func (s *State) keepDeleted(e *Entry, withholdsLast bool) {
 			ObjectHash:     s.ObjectHash,
 			OpenHash:       s.OpenHash,
 			WithholdsLast:  withholdsLast,
-			Foreign:        s.Gate.Foreign,
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

@@ -140,8 +140,6 @@ type Gate struct {
 	Queues []Queue `cbor:"1100,keyasint,omitempty"`
 	// Rules, unless zero, is the format by whose rules queues are run. The first wait of format 10 sets it.
 	Rules Format `cbor:"1200,keyasint,omitempty"`
-	// Foreign, from format 10 on, says where rows may lack.
-	Foreign Foreign `cbor:"1402,keyasint,omitzero"`
 }
 
 // Uploads4 is what format 4 knew of LFS uploads.

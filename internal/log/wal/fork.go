@@ -68,8 +68,6 @@ type Fork struct {
 	Leftovers Leftovers `cbor:"1200,keyasint,omitzero"`
 	// WithholdsLast, from format 10 on, is for an undelete. The last of Packs becomes [Facts.Withheld].
 	WithholdsLast bool `cbor:"1313,keyasint,omitempty"`
-	// Foreign is as in [Gate].
-	Foreign Foreign `cbor:"1402,keyasint,omitzero"`
 }
 
 // listed counts the packs that become the list.
@@ -121,7 +119,6 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 	s.Descent.LifetimeSeconds = f.LifetimeSeconds
 	s.Descent.Inherited = f.Version
 	s.Derived = f.Derived
-	s.Gate.Foreign = f.Foreign
 	s.Past = f.Past
 	if len(f.Past) > 0 {
 		s.FormerDefaults = f.FormerDefaults

@@ -147,7 +147,6 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	s.keepDropped(p, e)
 	s.deletions.note(s.Position, p.Updates)
 	s.updateDefaultBranch(p, e.Actor)
-	s.noteForeign(p, e)
 	if s.noteIdle(p, e) && !isNew && s.DefaultBranch == defaultBranch {
 		return verdict(Accepted)
 	}

@@ -106,7 +106,6 @@ func (r *Restore) apply(s *State, e *Entry) (Verdict, error) {
 	}
 	if e.Format >= Format10 {
 		s.Restores.Made, s.Restores.Backup = s.Position, r.Backup
-		s.Gate.Foreign = foreignAt(e)
 	}
 	s.fixHash(r.Hash)
 	s.Packs = append(s.Packs, r.Packs...)

@@ -311,7 +311,6 @@ func (f *forker) prepare(ctx context.Context, snap *replica.Snapshot) (*wal.Fork
 		DefaultBranch: cmp.Or(f.Settings.DefaultBranch, snap.DefaultBranch), Settings: f.Settings, Hooks: f.Hooks, LifetimeSeconds: f.LifetimeSeconds,
 	}
 	fork.ObjectHash, fork.OpenHash = snap.ObjectHash, snap.OpenHash // Either shows that the level is 9.
-	fork.Foreign = snap.Gate.Foreign                                // That shows that it is 10.
 	if f.parent.Replica.Format() >= wal.Format9 {
 		fork.AlwaysSmall = !snap.MayHaveOutgrown() || f.DefaultBranchOnly
 		if !f.DefaultBranchOnly || snap.Submodules.Never {

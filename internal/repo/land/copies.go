@@ -43,15 +43,20 @@ func likenessesOf(c git.Commit) []likeness {
 	return []likeness{likenessOf(c.Author, c.Message), likenessOf(c.Author, nil)}
 }
 
-// copyOf is [stack.landedAs] for the landings that no row tells of.
-func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
-	base := once(func() (*commitAt, error) {
+// baseOnce finds a source's merge base when it is first needed.
+func (k *stack) baseOnce(d *draft, p parting) func() (*commitAt, error) {
+	return once(func() (*commitAt, error) {
 		c, err := k.base(d, p.bases)
 		if err != nil {
 			return nil, err
 		}
 		return &c, nil
 	})
+}
+
+// copyOf is [stack.landedAs] for the landings that no row tells of.
+func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
+	base := k.baseOnce(d, p)
 	// Someone may have rebased the last commit alone, so its copy counts only beside those of the others.
 	var last git.ID
 	for i, c := range p.own {
@@ -77,7 +82,32 @@ func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
 			return last, nil
 		}
 	}
+	if err := k.checkNoneMergedIn(d, p); err != nil {
+		return git.ID{}, err
+	}
 	return git.ID{}, k.checkNoPartLanded(d, p, p.own)
+}
+
+// checkNoneMergedIn refuses a source that builds on a landed commit whose merge base is older than the source's.
+func (k *stack) checkNoneMergedIn(d *draft, p parting) error {
+	if len(p.bases) == 1 {
+		return nil
+	}
+	for _, c := range p.own[1:] {
+		found, err := k.findCopy(d, p, c, once(func() (*commitAt, error) {
+			alone, err := k.part(d, c.id)
+			if err != nil {
+				return nil, err
+			}
+			return k.baseOnce(d, alone)()
+		}))
+		if err != nil {
+			return err
+		} else if !found.IsZero() {
+			return k.errBuildsOn(c.id, found)
+		}
+	}
+	return nil
 }
 
 // findCopy returns the branch's commit that has made the changes from a base to one of a source's commits, or zero.

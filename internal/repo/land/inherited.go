@@ -61,42 +61,29 @@ func (k *stack) mayHaveLandedBeforeFork(d *draft, p parting) (bool, error) {
 	}
 	// The search has a budget of its own, and one that gives up has found nothing out.
 	search := newDraft(k.ctx, d.hash, d.all, nil, k.added)
-	var touches bool
-	err := k.eachAlone(search, p, next, func(c commitAt) (goOn bool, err error) {
-		if !touches {
-			touches, err = search.touchesFilesOf(c, p.own)
-		}
-		return !touches, err
-	})
-	if touches || errors.Is(err, errTooLarge) {
-		return true, nil
-	}
-	return false, err
-}
-
-// eachAlone visits some commits and their ancestors, as far as the branch has them and a source has not. Visit says whether to go on to the parents.
-func (k *stack) eachAlone(d *draft, p parting, next []git.ID, visit func(commitAt) (goOn bool, _ error)) error {
 	for seen := map[git.ID]bool{}; len(next) > 0; next = next[1:] {
 		if seen[next[0]] {
 			continue
 		}
 		seen[next[0]] = true
 		if isLater, err := k.hasAlone(d, next[0], p); err != nil {
-			return err
+			return false, err
 		} else if !isLater {
 			continue
 		}
-		c, err := d.commit(next[0])
-		if err != nil {
-			return err
+		c, err := search.commit(next[0])
+		var touches bool
+		if err == nil {
+			touches, err = search.touchesFilesOf(c, p.own)
 		}
-		if goOn, err := visit(c); err != nil {
-			return err
-		} else if goOn {
-			next = append(next, c.Parents...)
+		if touches || errors.Is(err, errTooLarge) {
+			return true, nil
+		} else if err != nil {
+			return false, err
 		}
+		next = append(next, c.Parents...)
 	}
-	return nil
+	return false, nil
 }
 
 // touchesFilesOf reports whether a commit that may be a copy changes a file that one of some others does, or is empty as one of them is.

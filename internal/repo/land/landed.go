@@ -91,10 +91,7 @@ func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
 	if o.Flattened != nil { // Its receiver has looked, with the source's own commits.
 		return git.ID{}, nil
 	}
-	if as, err := k.copyOf(d, p); err != nil || !as.IsZero() {
-		return as, err
-	}
-	return git.ID{}, k.checkNotForeign(d, p)
+	return k.copyOf(d, p)
 }
 
 func (k *stack) errBuildsOn(id, landedAs git.ID) error {

@@ -42,7 +42,6 @@ type stack struct {
 	ctx      context.Context
 	snapshot *replica.Snapshot
 	replicas *propose.Set
-	level    wal.Format
 	now      func() time.Time
 	// stored is the snapshot's objects, and uploaded.
 	stored *pack.Set
@@ -121,7 +120,7 @@ func (l *Lander) newStack(ctx context.Context, s *replica.Snapshot, name string)
 // newStackOn begins at a commit that the branch has, or may come to have.
 func (l *Lander) newStackOn(ctx context.Context, s *replica.Snapshot, name string, start git.ID) (_ *stack, err error) {
 	k := &stack{
-		ctx: ctx, snapshot: s, replicas: l.Replicas, level: l.Replicas.Format(), now: l.Now, stored: s.Objects(ctx), branch: name,
+		ctx: ctx, snapshot: s, replicas: l.Replicas, now: l.Now, stored: s.Objects(ctx), branch: name,
 		successors: successors{}, merged: map[git.ID]bool{}, undone: map[git.ID]bool{}, added: map[git.ID]object{},
 	}
 	if start.IsZero() {
