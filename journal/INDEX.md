@@ -198,12 +198,22 @@
 
 ### Open
 
+#### Lost data
+
+1. [A file of upkeep is lost if the store drops it at the swap and its writer dies](bugs/open/upkeep-file-dropped-as-its-writer-dies.md)
+
 #### Wrong answer
 
 1. [After a move, the ninth squash of one author and second can land again](bugs/open/moved-repository-forgets-the-ninth-squash.md)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
 1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
 1. [A waiting revert lands though a part of its change came back, or is dropped early](bugs/open/waiting-revert-is-judged-otherwise-than-documented.md)
+
+#### Security
+
+1. [A fork whose parent is gone serves the LFS objects of a dropped value](bugs/open/orphaned-fork-serves-a-dropped-lfs-object.md)
+1. [A planted pointer shows a withheld LFS object](bugs/open/planted-pointer-shows-a-withheld-lfs-object.md)
+1. [A rebuilt table of LFS objects shows an upload that was never logged](bugs/open/rebuilt-lfs-table-shows-an-unlogged-upload.md)
 
 #### Crash or hang
 
@@ -285,6 +295,7 @@
 1. [One flipped bit of the data key left no server able to start on the backup](bugs/fixed/damaged-key-spoils-the-backup.md)
 1. [Damaged limits were copied over the good ones](bugs/fixed/damaged-limits-spoil-the-backup.md)
 1. [One push made a mistaken deletion permanent](bugs/fixed/delete-then-push.md)
+1. [Deleting a parent hid LFS objects that its fork had accepted](bugs/fixed/deleted-parent-hides-a-forks-lfs-objects.md)
 1. [A late deletion took work that came after its position](bugs/fixed/deletion-ignores-since.md)
 1. [A sweep's deletion that is on its way can outlast the repair of a deleted fork's pin](bugs/fixed/deletion-outlasts-a-repair.md)
 1. [Pushes were acknowledged on top of a record that the store had dropped](bugs/fixed/dropped-record-is-acknowledged.md)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -312,53 +313,106 @@ func TestCopyNoticesTheLossOfAWithheldLFSObject(t *testing.T) {
 	}
 }
 
+// earlyFork makes ann/web before any collection. A mirror has dropped the values with the LFS objects "dropped" and "pointed".
+// The fork then points to the second, and deletes its own branch with the object "branch". It takes what becomes of the parent.
+func earlyFork(t *testing.T, parent string) way {
+	w, work := forgetful(t)
+	if parent == "reused name" {
+		w.run("repo", "create", "acme/web")
+		w.run("repo", "delete", "acme/web", "--free-name")
+	}
+	for _, name := range []string{"dropped", "pointed", "branch"} {
+		work.Git("checkout", "-b", name, "main")
+		work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "logo.txt": lfsPointer(name), lfsFile(".git/lfs", name): name})
+	}
+	work.Git("checkout", "main")
+	w.run("mirror", "acme/web", work.Dir)
+	work.Git("branch", "-D", "dropped")
+	pointed := work.ID("pointed").String()
+	work.Git("branch", "-D", "pointed")
+	w.run("mirror", "acme/web", work.Dir, "--finish")
+	if parent == "grandparent" {
+		w.run("repo", "fork", "acme/web", "bob/web")
+		w.run("repo", "fork", "bob/web", "ann/web")
+	} else {
+		w.run("repo", "fork", "acme/web", "ann/web")
+	}
+	work.Git("-c", "core.hooksPath=/dev/null", "push", w.c.Servers[0].Remote("ann/web"), pointed+":refs/heads/mine", ":branch")
+	switch parent {
+	case "collected":
+		w.collect("acme/web")
+	case "deleted":
+		w.run("repo", "delete", "acme/web")
+	}
+	w.collect("ann/web")
+	return w
+}
+
+func (w way) givesLFS(repo, token, content string) bool {
+	status, _ := w.c.Servers[0].Do(http.MethodGet, "/"+repo+".git/info/lfs/objects/"+oidOf(content), token, nil)
+	return status == http.StatusOK
+}
+
+// checkForkKeepsItsOwn returns a reader's token.
+func (w way) checkForkKeepsItsOwn() string {
+	reader := w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})
+	for _, token := range []string{w.c.Token, reader} {
+		if !w.givesLFS("ann/web", token, "pointed") {
+			w.t.Error("the fork has lost the object to which it has pointed since")
+		}
+		if !w.givesLFS("ann/web", token, "branch") {
+			w.t.Error("the fork has lost the object of a branch that it has deleted itself")
+		}
+	}
+	w.run("verify", "ann/web")
+	return reader
+}
+
 func TestForkFromBeforeACollectionLacksTheLFSObjectOfADroppedValue(t *testing.T) {
-	for _, parent := range []string{"collected", "not collected", "deleted", "reused name", "grandparent"} {
+	for _, parent := range []string{"collected", "not collected", "reused name", "grandparent"} {
 		t.Run(parent, func(t *testing.T) {
-			w, work := forgetful(t)
-			if parent == "reused name" {
-				w.run("repo", "create", "acme/web")
-				w.run("repo", "delete", "acme/web", "--free-name")
+			w := earlyFork(t, parent)
+			reader := w.checkForkKeepsItsOwn()
+			if w.givesLFS("ann/web", reader, "dropped") || w.givesLFS("ann/web", w.c.Token, "dropped") {
+				t.Error("the fork gives the dropped value's object")
 			}
-			for _, name := range []string{"dropped", "pointed", "branch"} {
-				work.Git("checkout", "-b", name, "main")
-				work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "logo.txt": lfsPointer(name), lfsFile(".git/lfs", name): name})
+			w.collect("acme/web")
+			w.run("repo", "gc", "acme/web")
+			if w.givesLFS("acme/web", reader, "dropped") || w.givesLFS("acme/web", reader, "pointed") || !w.givesLFS("acme/web", reader, "branch") {
+				t.Error("want the parent to give the object of its branch, and neither dropped value's")
 			}
-			work.Git("checkout", "main")
-			w.run("mirror", "acme/web", work.Dir)
-			work.Git("branch", "-D", "dropped")
-			pointed := work.ID("pointed").String()
-			work.Git("branch", "-D", "pointed")
-			w.run("mirror", "acme/web", work.Dir, "--finish")
-			if parent == "grandparent" {
-				w.run("repo", "fork", "acme/web", "bob/web")
-				w.run("repo", "fork", "bob/web", "ann/web")
-			} else {
-				w.run("repo", "fork", "acme/web", "ann/web")
-			}
-			work.Git("-c", "core.hooksPath=/dev/null", "push", w.c.Servers[0].Remote("ann/web"), pointed+":refs/heads/mine", ":branch")
-			gives := func(repo, token, content string) bool {
-				status, _ := w.c.Servers[0].Do(http.MethodGet, "/"+repo+".git/info/lfs/objects/"+oidOf(content), token, nil)
-				return status == http.StatusOK
-			}
-			switch parent {
-			case "collected":
-				w.collect("acme/web")
-			case "deleted":
-				w.run("repo", "delete", "acme/web")
-			}
-			w.collect("ann/web")
-			for _, token := range []string{w.c.Token, w.c.Mint(auth.Grant{Repos: []string{"*"}, Access: auth.Read})} {
-				if gives("ann/web", token, "dropped") || !gives("ann/web", token, "pointed") {
-					t.Error("want the fork to give the object to which it has pointed since, and not the other")
-				}
-				if parent != "deleted" && !gives("ann/web", token, "branch") {
-					t.Error("the fork has lost the object of a branch that it has deleted itself")
-				}
-			}
-			w.run("verify", "ann/web")
 		})
 	}
+}
+
+func TestForkKeepsItsLFSObjectsOnceAParentWithDroppedValuesIsGone(t *testing.T) {
+	earlyFork(t, "deleted").checkForkKeepsItsOwn()
+}
+
+func TestEarlyForkOfADeletedParentLacksTheLFSObjectOfADroppedValue(t *testing.T) {
+	w := earlyFork(t, "deleted")
+	knownbug.ShowsIf(t, "orphaned-fork-serves-a-dropped-lfs-object", w.givesLFS("ann/web", w.checkForkKeepsItsOwn(), "dropped"), "a reader of the fork gets the object")
+}
+
+func TestPlantedPointerShowsNoLFSObjectThatAnAdministratorFailedToPush(t *testing.T) {
+	w, work := forgetful(t)
+	writer := w.c.Mint(auth.Grant{Subject: "bob", Repos: []string{"*"}, Access: auth.Write})
+	work.Git("checkout", "-b", "art")
+	dropped := work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs\n", "a.txt": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
+	work.Git("checkout", "main")
+	w.run("mirror", "acme/web", work.Dir)
+	work.Git("branch", "-D", "art")
+	w.run("mirror", "acme/web", work.Dir, "--finish")
+	w.collect("acme/web")
+	w.run("repo", "gc", "acme/web")
+	w.run("repo", "set", "acme/web", `protections=[{"pattern": "release/*", "writers": ["bot"]}]`)
+	work.Fails("protected", "push", "--no-verify", w.url("acme/web"), dropped.String()+":refs/heads/release/art")
+	if w.givesLFS("acme/web", writer, "logo") {
+		t.Fatal("the refused push alone shows the object")
+	}
+	work.Commit(map[string]string{"planted.txt": lfsPointer("logo")})
+	work.Git("push", "--no-verify", testcluster.WithToken(w.c.Servers[0].URL, writer)+"/acme/web.git", "main:planted")
+	knownbug.ShowsIf(t, "planted-pointer-shows-a-withheld-lfs-object", w.givesLFS("acme/web", writer, "logo"), "the writer gets the object")
 }
 
 func TestOnlyAnAcceptedChangeBringsAWithheldLFSObjectBack(t *testing.T) {

@@ -28,4 +28,9 @@ func TestUnlabelledPushThatMovesNoRefMakesOneEvent(t *testing.T) {
 		s.Kill()
 		s.Start()
 	}
+	before = events()
+	send(c.Token, absent, tip, "refs/heads/new")
+	if got := events() - before; got != 1 {
+		t.Errorf("a push that makes a branch has %d events; want one", got)
+	}
 }

@@ -55,8 +55,8 @@ func (j *Job) SalvageLFS(ctx context.Context, lineage []wal.Ancestor, s *wal.Sta
 
 // markAgain begins to withhold each key whose mark may have been lost with its table. The next collection goes on from there.
 func (j *Job) markAgain(ctx context.Context, snap *replica.Snapshot, keys []wal.LFSKey, pointed map[string]bool) error {
-	inherits := slices.ContainsFunc(snap.Descent.Ancestors, func(a wal.Ancestor) bool { return a.Dropped == wal.SomeDropped })
-	if snap.Withheld == nil && !inherits {
+	inherited := j.withheldByAncestors(ctx, snap.Descent.Ancestors)
+	if snap.Withheld == nil && len(inherited) == 0 {
 		return nil
 	}
 	listed := map[string]bool{}
@@ -70,12 +70,35 @@ func (j *Job) markAgain(ctx context.Context, snap *replica.Snapshot, keys []wal.
 		case listed[o.OID] || o.Withheld.Stage != wal.Shown:
 		case pointed[o.OID]:
 			keys[i].Withheld = mark
-		case inherits && (o.Repo != snap.Repo || o.Born < snap.OldestLFSFolder()):
+		case inherited[o.OID] && (o.Repo != snap.Repo || o.Born < snap.OldestLFSFolder()):
 			mark.Depth--
 			keys[i].Withheld = mark
 		}
 	}
 	return err
+}
+
+// withheldByAncestors returns the objects to which their withheld packs point. In doubt nothing is hidden, and the next collection asks again.
+func (j *Job) withheldByAncestors(ctx context.Context, ancestors []wal.Ancestor) map[string]bool {
+	oids := map[string]bool{}
+	for _, a := range ancestors {
+		if a.Dropped != wal.SomeDropped {
+			continue
+		}
+		theirs := j.NewJob(a.Repo, 1, nil)
+		_ = theirs.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error { // A damaged ancestor must not stop a fork's repair.
+			file := snap.WithheldFile()
+			if file == nil || snap.Incarnation() != a.Incarnation {
+				return nil
+			}
+			if err := file.Open(ctx); err != nil {
+				return err
+			}
+			return theirs.eachLFSPointerAmong(ctx, []*pack.File{file}, func(oid string) { oids[oid] = true })
+		})
+		theirs.Close()
+	}
+	return oids
 }
 
 // unstampedLFSKey is the same in every attempt.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -118,8 +119,25 @@ func TestUpkeepLosesNothingThoughTheStoreDropsOneOfItsFiles(t *testing.T) {
 	}
 }
 
-func (w *world) keepUpWith(d *dropper) (dropped bool) {
-	tips := w.pushForEveryKind()
+func TestUpkeepLosesNothingThoughItsFileIsDroppedAtTheSwapAndItsWriterDies(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		w.pushForEveryKind()
+		d := &dropper{kind: wal.KindPack, nth: 1, late: true, dies: true}
+		if err := w.collectWith(d); !d.dead {
+			w.Fatalf("no pack was dropped, and upkeep gives %v", err)
+		}
+		s := w.start()
+		errRepair := s.repairWithNoCopy()
+		if _, err = s.Verify(w.Context(), testRepo, nil); err != nil && (errRepair == nil || !strings.Contains(err.Error(), d.key)) {
+			w.Fatalf("without %s, the repair gives %v, and verify %v", d.key, errRepair, err)
+		}
+	})
+	knownbug.ShowsIf(t, "upkeep-file-dropped-as-its-writer-dies", err != nil, fmt.Sprint(err))
+}
+
+// collectWith has a new server flush the catalog and collect.
+func (w *world) collectWith(d *dropper) error {
 	s := w.startWith(func(_ *server, c *replica.Config) {
 		c.Bucket = fence.New(fence.Config{Bucket: c.Bucket, Store: w.bucket})
 	})
@@ -139,6 +157,12 @@ func (w *world) keepUpWith(d *dropper) (dropped bool) {
 	}
 	j.Close()
 	s.shutDown()
+	return err
+}
+
+func (w *world) keepUpWith(d *dropper) (dropped bool) {
+	tips := w.pushForEveryKind()
+	err := w.collectWith(d)
 	if d.key == "" {
 		return false
 	}

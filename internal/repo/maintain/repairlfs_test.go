@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -148,8 +149,8 @@ func TestRepairPutsBackLFSObjectsThatWereLostWithTheirTable(t *testing.T) {
 }
 
 // shownAfterARebuild returns which of Ann's uploads Bob finds once their table has been lost. She has confirmed "meant".
-// He points to "early" before the repair, and to "late" after it.
-func shownAfterARebuild(t *testing.T) (shown []string) {
+// He points to "early" before the repair, and to "late" after it. The server died before it had logged the unlogged ones.
+func shownAfterARebuild(t *testing.T, unlogged ...string) (shown []string) {
 	inWorld(t, func(w *world) {
 		s, contents := w.start(), []string{"meant", "early", "late"}
 		s.pointToLFS("meant")
@@ -157,7 +158,9 @@ func shownAfterARebuild(t *testing.T) (shown []string) {
 			key := s.state().NewLFSKey(oidOf(content))
 			key.Private = wal.PrivateLFS{Uploader: wal.UploaderOf("ann"), Size: int64(len(content)), Unconfirmed: content != "meant"}
 			must(bucket.Write(w.Context(), s.bucket, key.String(), []byte(content)))
-			s.log(wal.Entry{Actor: "ann", AddLFS: &wal.AddLFS{Key: key, Folder: s.state().LFSFolder()}})
+			if !slices.Contains(unlogged, content) {
+				s.log(wal.Entry{Actor: "ann", AddLFS: &wal.AddLFS{Key: key, Folder: s.state().LFSFolder()}})
+			}
 		}
 		s.log(must(catalog.Flush(w.Context(), s.bucket, s.state())))
 		s.pointToLFS("early")
@@ -183,4 +186,12 @@ func TestRebuiltTableConfirmsNoUploadThatHadAnothersPointer(t *testing.T) {
 	if shown := shownAfterARebuild(t); !slices.Equal(shown, []string{"meant"}) {
 		t.Errorf("Bob finds %q; want only the one that Ann meant", shown)
 	}
+}
+
+func TestRebuiltTableConfirmsNoUploadThatWasNeverLogged(t *testing.T) {
+	shown := shownAfterARebuild(t, "early", "late")
+	if !slices.Contains(shown, "meant") || slices.Contains(shown, "late") {
+		t.Fatalf("Bob finds %q; want the one that Ann meant, and not the one that he points to afterwards", shown)
+	}
+	knownbug.ShowsIf(t, "rebuilt-lfs-table-shows-an-unlogged-upload", slices.Contains(shown, "early"), "Bob gets Ann's object")
 }

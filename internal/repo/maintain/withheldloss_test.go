@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
+	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -52,6 +54,30 @@ func TestRebuiltCatalogStillWithholds(t *testing.T) {
 			if want := (map[string]wal.LFSStage{oidOf("logo"): wal.Hidden, oidOf("model"): wal.Shown}); !maps.Equal(stages, want) {
 				t.Errorf("after a collection, %s has the stages %v; want %v", repo, stages, want)
 			}
+		})
+	}
+}
+
+func TestRebuiltCatalogOfAForkWithholdsNothingThatNoMirrorDropped(t *testing.T) {
+	for _, deletesParent := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			s := w.start()
+			s.dropLFS()
+			s.uploadLFS("model")
+			s.gc()
+			fork := s.fork(child)
+			if deletesParent {
+				s.deleteRepository()
+			}
+			fork.loseLFS(fork.state().LFS.TableKeys()...)
+			fork = w.start().on(child)
+			must(0, fork.repairWithNoCopy())
+			fork.gc()
+			fork.with(func(_ *propose.Proposer, snap *replica.Snapshot) {
+				if len(must(snap.FindLFS(w.Context(), replica.LFSReader{}, []string{oidOf("model")}))) == 0 {
+					t.Errorf("the fork has lost an object that has no pointer; its parent is deleted: %t", deletesParent)
+				}
+			})
 		})
 	}
 }

@@ -30,11 +30,7 @@ func (c collector) droppedByAncestors(ctx context.Context) (oids map[string]bool
 	oids = map[string]bool{}
 	return oids, c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (errs error) {
 		for _, a := range toAsk(snap.State) {
-			isGone, err := c.addDroppedBy(ctx, a.Incarnation, oids)
-			if err == nil && isGone && a.Dropped == wal.SomeDropped {
-				err = c.addInherited(ctx, snap, a, oids)
-			}
-			if err != nil && a.Dropped == wal.SomeDropped {
+			if err := c.addDroppedBy(ctx, a.Incarnation, oids); err != nil && a.Dropped == wal.SomeDropped {
 				errs = errors.Join(errs, fmt.Errorf("ask %s: %w", a.Repo, err))
 			}
 		}
@@ -42,25 +38,13 @@ func (c collector) droppedByAncestors(ctx context.Context) (oids map[string]bool
 	})
 }
 
-// addInherited adds all that came through an ancestor, since it can no longer say which of them were its dropped values'.
-func (c collector) addInherited(ctx context.Context, snap *replica.Snapshot, through wal.Ancestor, oids map[string]bool) error {
-	all := snap.Descent.Ancestors
-	older := all[slices.IndexFunc(all, func(a wal.Ancestor) bool { return a.Incarnation == through.Incarnation }):]
-	keys, err := c.LFSKeys(ctx, snap.Lineage())
-	for _, key := range keys {
-		if slices.ContainsFunc(older, func(a wal.Ancestor) bool { return slices.Contains(a.LFSPrefixes(), key.LFSPrefix()) }) {
-			oids[key.OID] = true
-		}
-	}
-	return err
-}
-
 // addDroppedBy adds the objects that an ancestor has withheld, or will once the window has passed.
-func (c collector) addDroppedBy(ctx context.Context, ancestor wal.Incarnation, oids map[string]bool) (isGone bool, _ error) {
+// One that is gone adds none: to hide an object that the fork has accepted is worse than to serve one that was dropped.
+func (c collector) addDroppedBy(ctx context.Context, ancestor wal.Incarnation, oids map[string]bool) error {
 	theirs := collector{job: c.newJob(ancestor.Repo, jobs.BackgroundAttempts, nil)}
 	defer theirs.Close()
-	err := theirs.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		if isGone = snap.Life != wal.Alive || snap.Incarnation() != ancestor; isGone || snap.Dropped.From == 0 {
+	return theirs.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
+		if snap.Life != wal.Alive || snap.Incarnation() != ancestor || snap.Dropped.From == 0 {
 			return nil
 		}
 		keys, err := theirs.LFSKeys(ctx, snap.Lineage())
@@ -90,5 +74,4 @@ func (c collector) addDroppedBy(ctx context.Context, ancestor wal.Incarnation, o
 		}
 		return nil
 	})
-	return isGone, err
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -94,6 +95,29 @@ func TestPushedLFSObjectIsShownAtEveryStageOfWithholding(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPlantedPointerShowsNoLFSObjectThatIsBeingWithheld(t *testing.T) {
+	var planted, shown bool
+	inWorld(t, func(w *world) {
+		s := w.start()
+		s.dropLFS()
+		s.pauseAt(0, writesLFSTable, func() {
+			s.pauseAt(0, writesLFSTable, func() {
+				other := w.start()
+				if other.showsLogo() {
+					t.Error("the object is shown between the stages, with no pointer")
+				}
+				other.pointToLFS("logo")
+				planted, shown = true, other.showsLogo()
+			})
+		})
+		s.gc()
+	})
+	if !planted {
+		t.Fatal("no second table was written")
+	}
+	knownbug.ShowsIf(t, "planted-pointer-shows-a-withheld-lfs-object", shown, "a reader gets the object")
 }
 
 func TestUploadOfAWithheldObjectOutlastsACollectionBeforeItsPush(t *testing.T) {
