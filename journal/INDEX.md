@@ -160,6 +160,7 @@
 1. [The drills and the known bugs on the final build](reviews/final-drills.md)
 1. [The final build against its promises](reviews/final-promises.md)
 1. [The first independent checks of the round on bugs](reviews/first-checks-of-format-10.md)
+1. [The fixes at the limits were checked](reviews/fixes-at-the-limits-checked.md)
 1. [What an independent check found in flow control](reviews/flow-checked.md)
 1. [An attempt to break format 5, the table of receipts, a push's position, and ticks](reviews/format-5-and-requests.md)
 1. [Format 5 and the new committer under faults](reviews/format-5-under-faults.md)
@@ -244,6 +245,7 @@
 1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
+1. [Git never waits and repeats a push that is over a rate](bugs/open/limited-push-is-never-retried.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
@@ -988,7 +990,6 @@
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Pushes by libgit2 and go-git failed behind nginx with a prefix and no header](bugs/fixed/libgit2-fails-behind-plain-nginx.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
-1. [Git never waited and repeated a push that was over a rate](bugs/fixed/limited-push-is-never-retried.md)
 1. [One plain push could make every gc fail](bugs/fixed/linear-push-stops-gc.md)
 1. [Clones were held to a tenth of an idle server's link](bugs/fixed/link-held-at-its-floor.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)

@@ -66,18 +66,6 @@ func TestEveryRouteIsLimitedInRate(t *testing.T) {
 	}
 }
 
-// No Git repeats a push, whatever its status.
-func TestPushThatIsOverItsRateWaitsForIt(t *testing.T) {
-	s := newWorld(t).newScene(doorRows[gitPush], doorEvent{})
-	s.useUpRate()
-	begun := time.Now()
-	s.tested.gate.Limits.Now = func() time.Time { return stopped.Add(time.Since(begun)) }
-	succeeded, answer := s.ask(gitPush, doorRows[gitPush])
-	if took := time.Since(begun); !succeeded || took < time.Second {
-		t.Errorf("after %v; want it to apply once a second has passed: %.400s", took, answer)
-	}
-}
-
 const gitPush = "POST /{owner}/{name}.git/git-receive-pack"
 
 func TestEveryWayInIsLimited(t *testing.T) {

@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"path"
-	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/clock"
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/limit"
@@ -20,9 +17,6 @@ const (
 	refBytes = 64
 	// logBytes is about what a log of one small entry takes.
 	logBytes = 1024
-	// The least rate allows a request in each rateGap. A push that is over its rate tries again rateTries times.
-	rateGap   = time.Second
-	rateTries = 3
 )
 
 // overLimit turns the refusal of a limit into a denial.
@@ -50,17 +44,6 @@ func (c *Caller) countRequest() error {
 		return nil
 	}
 	return c.overRate
-}
-
-// AwaitRate lets a push of Git's that is over a rate wait for it, since no Git repeats one. If that does not help, the refusal is still due.
-func (c *Caller) AwaitRate(ctx context.Context, updates []wal.Update) {
-	if c.overRate == nil || onlyDeletes(updates) {
-		return
-	}
-	cost.Of(ctx).Pause()
-	for tries := 0; c.overRate != nil && tries < rateTries && clock.Sleep(ctx, rateGap); tries++ {
-		c.overRate = overLimit(c.door.gate.Limits.Request(c.door.token, c.Repo()))
-	}
 }
 
 // effectOf returns what an entry adds and frees if it is accepted. Bytes are freed only by collection.
