@@ -127,7 +127,7 @@ func (b *backlog) judge(p progress, memoryBytes int64) {
 	var weight, smallBytes, pushedBytes int64
 	if p.current != nil {
 		smallBytes = p.current.packs.unfoldedBytes + (listedBytes+entryBytes)*p.current.packs.unfolded
-		pushedBytes = p.current.pushedBytes()
+		pushedBytes = p.current.pacedBytes()
 		weight = p.current.packs.unfoldedBytes + packWeightBytes*p.current.packs.unfolded
 	}
 	allowed := max(2*overdueBytes, memoryBytes/unfoldedShare)

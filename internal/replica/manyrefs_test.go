@@ -65,6 +65,26 @@ func TestPushesOfManyRefsAreRefusedBeforeTheyFillTheMemory(t *testing.T) {
 	})
 }
 
+// Nothing writes a checkpoint here.
+func TestBulkPushesAreRefusedAndLeaveSmallOnesTheirCredit(t *testing.T) {
+	const memoryBytes, refs = 16 << 20, 13_000 // They take over a quarter of it.
+	synctest.Test(t, func(t *testing.T) {
+		s, set := startWithMemory(t, buckettest.NewMemory(), memoryBytes)
+		s.Proposer = set.Open(testRepo)
+		defer s.Close()
+		b := s.push(newBlob(1, 10))
+		s.log(pushOfRefs(b, 0, refs))
+		s.log(pushOfRefs(b, 1, 1))
+		synctest.Wait()
+		if c := set.Credit(testRepo); c != credit.Full {
+			t.Errorf("after one bulk push the credit is %v", c)
+		}
+		if _, err := s.propose(pushOfRefs(b, 2, refs)); !errors.Is(err, cost.ErrBusy) || errors.Is(err, replica.ErrUnknown) {
+			t.Errorf("a second bulk push got %v; want a refusal", err)
+		}
+	})
+}
+
 // Few entries take long to apply if each has many refs.
 func TestReplicaThatLagsByManyRefsLosesItsCredit(t *testing.T) {
 	inWorld(t, func(t *testing.T, writer, reader *server) {

@@ -144,6 +144,15 @@ func (v *readState) pushedBytes() int64 {
 	return v.state.Pushed().Bytes
 }
 
+// pacedBytes is the part of that which lowers the credit. No credit binds a bulk push, so counting its refs would refuse
+// only the small pushes beside it. [Replica.AwaitPace] holds back the next bulk push instead.
+func (v *readState) pacedBytes() int64 {
+	if v.state.Life != wal.Alive {
+		return 0
+	}
+	return v.state.Pushed().Bytes - v.state.Pushed().BulkBytes
+}
+
 func (s *Set) hasManyUnstored(v *readState) bool {
 	return v.pushedBytes() >= s.config.MemoryBytes/askingShare
 }

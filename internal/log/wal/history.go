@@ -62,7 +62,12 @@ type Pushed struct {
 	Updates int64
 	// Bytes is about what they take of a state's memory, as events and as changed refs.
 	Bytes int64
+	// BulkBytes is the part of that from pushes of [BulkUpdates] or more.
+	BulkBytes int64
 }
+
+// BulkUpdates is about as many as a request of 1 MiB holds.
+const BulkUpdates = 8 << 10
 
 // Pushed is of the pushes since the state's checkpoint.
 func (s *State) Pushed() Pushed { return s.pushed }
@@ -73,8 +78,13 @@ func (p *Pushed) add(e *Event) {
 		return
 	}
 	p.Updates += int64(len(e.Updates))
+	var size int64
 	for i := range e.Updates {
-		p.Bytes += updateBytes + int64(len(e.Updates[i].Name))
+		size += updateBytes + int64(len(e.Updates[i].Name))
+	}
+	p.Bytes += size
+	if len(e.Updates) >= BulkUpdates {
+		p.BulkBytes += size
 	}
 }
 
