@@ -1054,6 +1054,7 @@
 1. [`--push` failed where `git push` worked](bugs/fixed/push-mirror-has-its-own-transport.md)
 1. [`kedge mirror --push` does not set another host's default branch](bugs/fixed/push-mirror-leaves-the-default-branch.md)
 1. [`mirror --push` could not make a protected branch beside its alias](bugs/fixed/push-mirror-stops-behind-an-alias.md)
+1. [A push of many refs had the small pushes beside it refused](bugs/fixed/push-of-many-refs-refuses-small-pushes.md)
 1. [Push options were stored past the limit on bytes](bugs/fixed/push-options-pass-the-bytes-limit.md)
 1. [The Python client broke on a job's line with U+0085](bugs/fixed/python-client-splits-job-line.md)
 1. [An expired branch with a merge queue kept all others from expiring](bugs/fixed/queued-branch-stops-expiry.md)
