@@ -1101,6 +1101,7 @@
 1. [A server that was held while it started came up below the level](bugs/fixed/server-starts-below-the-level.md)
 1. [A server started on a versioned bucket that `bucket check` fails](bugs/fixed/server-starts-on-an-unfit-versioned-bucket.md)
 1. [A server that the store failed kept the work that fell to it by rank](bugs/fixed/server-that-cannot-write-keeps-every-fork.md)
+1. [A server that alone could not write started, and was ready](bugs/fixed/server-that-cannot-write-starts-and-is-ready.md)
 1. [A server that could not write stopped waiting landings](bugs/fixed/server-that-cannot-write-stops-queues.md)
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A shallow fetch looked for copied files in only one of the client's branches](bugs/fixed/shallow-fetch-sends-copies-again.md)

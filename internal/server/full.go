@@ -27,6 +27,8 @@ type lateStart struct {
 	// ticks is the version that the count of ticks has had since a write failed at failedAt.
 	ticks    bucket.Version
 	failedAt time.Time
+	// othersWrote, unless nil, is when the count was last seen to move after the start.
+	othersWrote atomic.Pointer[time.Time]
 }
 
 // Unwrap is for [bucket.As].
@@ -65,6 +67,27 @@ func (b *lateStart) holdsAllWrites(ctx context.Context) bool {
 		b.ticks, b.failedAt = info.Version, time.Now()
 	}
 	return time.Since(b.failedAt) >= stalledAfter
+}
+
+// watchOthers follows the count of ticks while the writes are put off. It runs beside them, since the store may hold each for long.
+func (b *lateStart) watchOthers(ctx context.Context) {
+	for last := bucket.Absent; b.isPutOff.Load(); {
+		if _, info, err := b.Get(ctx, age.Key, bucket.Absent); err == nil {
+			if last != bucket.Absent && info.Version != last {
+				b.othersWrote.Store(new(time.Now()))
+			}
+			last = info.Version
+		}
+		if !clock.Sleep(ctx, watchGap) {
+			return
+		}
+	}
+}
+
+// failsAlone reports whether the writes are still put off though other servers can write.
+func (b *lateStart) failsAlone() bool {
+	at := b.othersWrote.Load()
+	return b.isPutOff.Load() && at != nil && time.Since(*at) < stalledAfter
 }
 
 // probeUnlessFull puts the writes off only where servers of this format level have run, and so have probed the store.

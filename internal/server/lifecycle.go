@@ -170,6 +170,8 @@ func (s *server) unready(ctx context.Context) string {
 		return "opening the busiest repositories"
 	case s.replicas.IsLeftBehind():
 		return "far behind a log with which other servers keep up"
+	case s.late != nil && s.late.failsAlone():
+		return "the store takes other servers' writes, but none of this one's"
 	}
 	switch err := s.bucket.Ready(ctx); {
 	case s.pinned.Astray():

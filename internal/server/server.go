@@ -201,6 +201,7 @@ func Run(ctx context.Context, config Config) error {
 	s.watchLevel(ctx)
 	go s.watchRules(ctx)
 	go s.enterLate(ctx)
+	go s.late.watchOthers(ctx)
 	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
 	s.startup.finish(s.routes())

@@ -50,8 +50,10 @@ func TestRevocationBindsAServerThatCouldNotWriteItsEntry(t *testing.T) {
 	late := c.Servers[1]
 	seed(t, c, c.Servers[0].Remote("acme/web"), files{"a": "1"})
 	late.Stop()
+	c.Servers[0].Stop() // Beside a server that writes, it might never be ready.
 	full := c.Fault("quota,client=" + late.Name)
 	late.Start()
+	c.Servers[0].Start()
 	revoke := func(subject string) {
 		token := c.Mint(auth.Grant{Subject: subject})
 		for _, want := range []int{http.StatusOK, http.StatusUnauthorized} {
@@ -67,4 +69,25 @@ func TestRevocationBindsAServerThatCouldNotWriteItsEntry(t *testing.T) {
 	full.End()
 	awaitEntry(t, late)
 	revoke("bob")
+}
+
+func TestServerThatAloneCannotWriteIsNotReady(t *testing.T) {
+	c := start(t, config{Servers: 2, Flags: []string{"--retain=1m"}})
+	other, late := c.Servers[0], c.Servers[1]
+	ann := seed(t, c, other.Remote("acme/web"), files{"a": "1"})
+	late.Stop()
+	other.Stop()
+	full := c.Fault("quota,client=" + late.Name)
+	late.Start() // Nobody writes, so it is ready.
+
+	other.Start()
+	testcluster.Eventually(t, "the server says that it alone cannot write", func() bool {
+		status, body := late.Do(http.MethodGet, "/readyz", "", nil)
+		return status == http.StatusServiceUnavailable && strings.Contains(body, "other servers' writes")
+	})
+
+	full.End()
+	awaitEntry(t, late)
+	testcluster.Eventually(t, "the server is ready", late.Ready)
+	ann.Git("push", late.Remote("acme/web"), "main:later")
 }
