@@ -45,7 +45,7 @@ The checks read the tests that those fixes had replaced. Most are as strict, or 
 | `TestTrailersLeaveRoomForBlocks` | It checks half of the tails, and only once the server has noted the loss. |
 
 `TestForksThatAreMadeTogetherShareTheReadsOfTheirPin` has a tighter bound, on slower reads, and still catches a lack of sharing.
-Nobody else has read the new forms of `TestUpkeepLosesNothingThoughTheStoreDropsOneOfItsFiles`, `TestPassedChangeLandsThoughTheFirstServerCannotWrite`, or `needsPosition` in `api`.
+Nobody else has read the new forms of `TestUpkeepLosesNothingThoughTheStoreDropsOneOfItsFiles`, `TestPassedChangeLandsThoughTheFirstServerCannotWrite`, `TestRevocationBindsAServerThatCouldNotWriteItsEntry`, or `needsPosition` in `api`.
 
 ### Leads
 
@@ -53,9 +53,8 @@ Nobody else has read the new forms of `TestUpkeepLosesNothingThoughTheStoreDrops
 - Under heavy faults, 44 of 138 changes of limits got 504. One request took 16.1 s, under six faults at once.
 - If a server is killed every few seconds, a queue stays behind a change whose fork cannot be read.
 - A server that is starved, but keeps up with the log, answers "too busy" and stays ready.
-- The queue's rate beside an agent that cancels was not measured again after its fixes.
 
-## What the fixes cost the main job
+## What the fixes cost
 
 Eight servers, 10,000 commits and 20,000 refs, for 20 s, on 32 quiet cores. The two builds took turns, and nothing failed.
 
@@ -63,3 +62,5 @@ Eight servers, 10,000 commits and 20,000 refs, for 20 s, on 32 quiet cores. The 
 |---|---|---|---|---|
 | 81d06a91 | 98, 99, 95 | 156, 145, 140 | 908, 938, 911 | 1,968, 1,616, 2,404 |
 | 62865675 | 96, 97, 98 | 143, 142, 158 | 961, 959, 953 | 2,541, 2,946, 2,374 |
+
+A merge queue was given 50 changes a second for 30 s, beside an agent that cancels, three times for each build. 80e9dd3c and 01797833 both landed 1,484 of 1,500 in every run, with 1.04 runs of CI for each change. A change waited 21.3 s, and 51 s at p99.
