@@ -1209,6 +1209,7 @@
 1. [The builds with planted bugs stayed in Go's cache](bugs/fixed/planted-bugs-fill-the-build-cache.md)
 1. [The race detector crashed in a test with a fake clock](bugs/fixed/race-detector-crashes-in-a-bubble.md)
 1. [Two planted bugs were caught only by luck](bugs/fixed/rare-planted-bugs.md)
+1. [The simulation expected a push to be told of a hold that had already ended](bugs/fixed/referee-expects-a-hold-that-has-ended.md)
 1. [A release did not name its commit](bugs/fixed/release-has-no-commit.md)
 1. [A test of `repair` raced the committer's read-back](bugs/fixed/repair-test-raced-a-read-back.md)
 1. [A test said that a server did not follow again, though it did](bugs/fixed/rest-test-miscounts.md)

@@ -9,6 +9,7 @@ import (
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 )
 
@@ -60,6 +61,10 @@ func (c *client) checkDropped(kind wal.Kind) {
 	r.drop = d
 	r.mu.Unlock()
 	err := c.push(c.anyServer(c.d), a)
+	r.mu.Lock()
+	// The operator can end the hold before the receiver has read it. A resumed log has no earlier verdicts.
+	missedHold := r.wasResumed && errors.Is(err, propose.ErrForgotten)
+	r.mu.Unlock()
 	if kind == wal.KindRecord {
 		time.Sleep(calmTime)
 	}
@@ -70,7 +75,7 @@ func (c *client) checkDropped(kind wal.Kind) {
 	switch isBack := bucket.Look(context.Background(), c.bucket, d.key) == nil; {
 	case kind == wal.KindPack && err == nil:
 		c.violation("push %s was acknowledged, and the store has dropped its pack", a.name)
-	case !wasHeld || !isBack || (err != nil && !errors.Is(replica.CauseOf(err), wal.ErrHeld)):
+	case !wasHeld || !isBack || (err != nil && !missedHold && !errors.Is(replica.CauseOf(err), wal.ErrHeld)):
 		c.violation("the store has dropped the %s of push %s; held: %v, written again: %v, answer: %v", kind, a.name, wasHeld, isBack, err)
 	}
 	c.count("dropped "+string(kind), 1)
