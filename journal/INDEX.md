@@ -254,6 +254,7 @@
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
+1. [A server that cannot write one owner's keys keeps that owner's waiting landings](bugs/open/server-that-fails-one-owner-stops-its-landings.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)

@@ -1,6 +1,6 @@
 # The fixes at the limits were checked
 
-2027-01-10. Six independent checks ran the real programs as separate processes, on one machine whose load was often over 100. So their times are weak evidence.
+2027-01-10. Seven independent checks ran the real programs as separate processes, on one machine whose load was often over 100. So their times are weak evidence.
 On a sound store, none lost an acknowledged push or saw a stale ref.
 
 ## Before the fixes, on 80e9dd3c
@@ -30,7 +30,8 @@ Three checks of 30 minutes found 13 bugs, and the fixes had caused eleven, in wh
 | 98068696, a push waits for its rate | The waiting pushes [got others refused](../bugs/open/limited-push-is-never-retried.md). |
 | c5a0bbd2, more room for versions of a large file | Found by CI. [A few kilobytes could store a gigabyte.](../bugs/open/large-versions-find-no-disk.md) |
 
-**These have had no check of their own:** the fixes of those 13, upkeep's looks before its swap (cb43ed43), withheld LFS objects in `verify` and `repair` (70a24a33), duties (82a7832e) and the commands (e6cbf0be). Nor did any check see `/readyz` fail for a server that lags.
+A last check, of ten minutes on three cores, tried fbe79f28, 82a7832e, cb43ed43 and e6cbf0be. It found [one more bug](../bugs/open/server-that-fails-one-owner-stops-its-landings.md), which 82a7832e had caused.
+It only read 8465b92c, 8a52987c and 548c8336, and reran their scripts. **These have had no check of their own:** 70a24a33, 0621d588, 57f8ada4, f76ec58c, and the order of an LFS refusal and an outage. Nor did any check see `/readyz` fail for a server that lags.
 
 ### Tests that were changed
 
@@ -45,10 +46,12 @@ The checks read the tests that those fixes had replaced. Most are as strict, or 
 | `TestTrailersLeaveRoomForBlocks` | It checks half of the tails, and only once the server has noted the loss. |
 
 `TestForksThatAreMadeTogetherShareTheReadsOfTheirPin` has a tighter bound, on slower reads, and still catches a lack of sharing.
-Nobody else has read the new forms of `TestUpkeepLosesNothingThoughTheStoreDropsOneOfItsFiles`, `TestPassedChangeLandsThoughTheFirstServerCannotWrite`, `TestRevocationBindsAServerThatCouldNotWriteItsEntry`, or `needsPosition` in `api`.
+The last check found [the referee's new case](../bugs/fixed/referee-expects-a-hold-that-has-ended.md) justified. It also found that `needsPosition` in `api` could hide a first wrong answer, which is mended.
 
 ### Leads
 
+- A lost `history` file with no copy stops `gc` and purges, even after the window, as it did before. The sweep's guard takes a listed key as sound, so a damaged repack does not keep what it replaced.
+- A server that has stood aside may not return while writes and deletions take 1.6 s each.
 - With a cache of 64 MiB, `gc` grew a repository of large files from 189 to 233 MiB, and a later one on a large cache did not shrink it. Where live files were deltas on garbage, it wrote one pack of 152 MiB.
 - Under heavy faults, 44 of 138 changes of limits got 504. One request took 16.1 s, under six faults at once.
 - If a server is killed every few seconds, a queue stays behind a change whose fork cannot be read.

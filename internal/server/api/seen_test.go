@@ -36,7 +36,7 @@ func (c caller) needsPosition(request, body string) (advised []string) {
 	status, e := c.plainly(request, body)
 	_, again := c.plainly(request, body)
 	for range 3 { // Upkeep can log an entry in between. A refusal that logged one would do so each time.
-		if again.Position != e.Position {
+		if again.Position != e.Position && status == http.StatusPreconditionRequired && again.Code == CodeNeedsPosition {
 			status, e = c.plainly(request, body)
 			_, again = c.plainly(request, body)
 		}
