@@ -84,7 +84,7 @@ type serveCommand struct {
 	TLSKey  string `name:"tls-key" type:"existingfile" help:"The certificate's key, in PEM."`
 	TLSCA   string `name:"tls-ca" type:"existingfile" help:"Authorities that sign the peers' certificates. Default: the system's."`
 
-	Memory byteSize `placeholder:"SIZE" help:"Memory that the server keeps within, such as 4GiB. Default: half of the container's or the machine's."`
+	Memory byteSize `placeholder:"SIZE" help:"Memory that the server keeps within, such as 4GiB. Leave a quarter more free. Default: half of the container's or the machine's."`
 	// CacheLimit leaves the rest of the disk to others. The gain was not measured. It is off because only the operator
 	// knows what else needs the disk, and too small a cache makes requests slow. Set it if the disk is shared. See
 	// journal/bugs/fixed/cache-smaller-than-an-index.md for how slow.
