@@ -44,10 +44,15 @@ func Open(ctx context.Context, server string, log *slog.Logger) (*Traces, error)
 	setting := func(name string) string {
 		return cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_TRACES_"+name), os.Getenv("OTEL_EXPORTER_OTLP_"+name))
 	}
-	if setting("ENDPOINT") == "" || os.Getenv("OTEL_TRACES_EXPORTER") == "none" || strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") {
+	exporters := cmp.Or(strings.ToLower(os.Getenv("OTEL_TRACES_EXPORTER")), "otlp")
+	if setting("ENDPOINT") == "" || exporters == "none" || strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") {
 		return nil, nil
 	}
 	// A platform may set these for all its programs, so that is no reason to refuse to start.
+	if !strings.Contains(exporters, "otlp") {
+		log.Warn("no traces are sent, since that needs OTLP; add otlp to OTEL_TRACES_EXPORTER")
+		return nil, nil
+	}
 	if setting("PROTOCOL") == "grpc" {
 		log.Warn("no traces are sent, since that needs OTLP over HTTP; set OTEL_EXPORTER_OTLP_TRACES_PROTOCOL=http/protobuf, and an endpoint that takes it")
 		return nil, nil

@@ -43,6 +43,7 @@ func TestOnlyATrustedClientDecidesOnSampling(t *testing.T) {
 func TestNothingIsTracedWithoutACollector(t *testing.T) {
 	for _, off := range [][2]string{
 		{"OTEL_EXPORTER_OTLP_ENDPOINT", ""}, {"OTEL_TRACES_EXPORTER", "none"}, {"OTEL_SDK_DISABLED", "true"}, {"OTEL_EXPORTER_OTLP_PROTOCOL", "grpc"},
+		{"OTEL_TRACES_EXPORTER", "zipkin,console"},
 	} {
 		t.Run(off[0], func(t *testing.T) {
 			t.Setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", "")
