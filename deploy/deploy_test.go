@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -103,6 +104,7 @@ func TestQueriesParse(t *testing.T) {
 			rules += fmt.Sprintf("      - {record: panel_%d_%d, expr: %q}\n", i, j, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 		}
 	}
+	installed.Need(t, "promtool")
 	check(t, "rules.yml", rules, "promtool", "check", "rules")
 }
 

@@ -909,6 +909,7 @@
 1. [A gateway's timeout failed every deletion of many keys](bugs/fixed/deletion-behind-a-gateway.md)
 1. [A delta needed more disk than the whole file, if that did not compress](bugs/fixed/delta-holds-a-file-three-times.md)
 1. [A server that is far from a fast store can refuse an honest push](bugs/fixed/distant-redirect-refuses-a-push.md)
+1. [The documents contradicted each other in eleven places](bugs/fixed/documents-contradict-each-other.md)
 1. [A pack was drafted for a caller who had lost its access](bugs/fixed/draft-outlasts-access.md)
 1. [A busy server's drain closes, with no answer, requests that it had not yet read](bugs/fixed/drain-drops-unread.md)
 1. [SIGTERM failed a running `gc`, `verify` or `sweep`](bugs/fixed/drain-ends-jobs.md)
@@ -1148,6 +1149,7 @@
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
 1. [A change for a thirty-third queue was dropped](bugs/fixed/thirty-third-queue-drops-a-change.md)
+1. [Traces were sent by OTLP though the operator had named another exporter](bugs/fixed/traces-go-to-an-exporter-not-named.md)
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two copies of a deletion refused each other](bugs/fixed/twin-deletions-refuse-each-other.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
@@ -1228,6 +1230,7 @@
 1. [Tests took a server with no processor for one that hangs](bugs/fixed/tests-counted-starved-time.md)
 1. [Tests failed because the machine was slow, or stood still](bugs/fixed/tests-on-a-slow-machine.md)
 1. [Two tests could pick one port, and take each other's process for their own](bugs/fixed/tests-share-a-port.md)
+1. [Tests could be skipped in CI unseen](bugs/fixed/tests-skip-in-silence.md)
 1. [Three tests failed by chance](bugs/fixed/tests-that-failed-by-chance.md)
 1. [Tests that CI found wrong after pins and `kedge clone`](bugs/fixed/tests-that-pins-and-clones-tripped.md)
 1. [A test's unaware server sometimes saw the purge](bugs/fixed/unaware-server-saw-the-purge.md)

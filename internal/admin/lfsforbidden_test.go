@@ -10,11 +10,12 @@ import (
 	"syscall"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	c, w, work := oneCommit(t)
 	c.Env = []string{"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=lfs.transfer.maxretries", "GIT_CONFIG_VALUE_0=1"}
 	work.Git("checkout", "-b", "art")
@@ -51,7 +52,7 @@ func TestForbiddenLFSUploadHoldsBackNoOtherRef(t *testing.T) {
 }
 
 func TestFollowerWaitsOutAnOutageOfTheLFSServer(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	for name, fail := range map[string]func(http.ResponseWriter){
 		"503": func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) },
 		"502 with a message": func(w http.ResponseWriter) {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/installed"
 )
 
 func TestGatewaysPageIsNotTakenForAStoredLFSObject(t *testing.T) {
@@ -38,7 +40,7 @@ func TestGatewaysPageIsNotTakenForAStoredLFSObject(t *testing.T) {
 
 // The host offers an upload and a download for any object, so only the bytes tell.
 func TestPushTakesNoGatewaysPageForAStoredLFSObject(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	const page, always = "<html>Back soon</html>", 1000
 	for name, gateway := range map[string]struct {
 		lostUploads  int32
@@ -81,7 +83,7 @@ func TestPushTakesNoGatewaysPageForAStoredLFSObject(t *testing.T) {
 }
 
 func TestPushProvesAnLFSObjectWhereItWasSent(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	c, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
 	w.run("import", "acme/web", work.Dir)

@@ -21,6 +21,7 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -327,9 +328,7 @@ func TestMirrorResumesWhereverItIsCutOff(t *testing.T) {
 }
 
 func TestMirrorNamesAnLFSObjectUntilItHasCome(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("needs git-lfs")
-	}
+	installed.Need(t, "git-lfs")
 	c, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
 	work.Commit(map[string]string{"logo": lfsPointer("icon")})

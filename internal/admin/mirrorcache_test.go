@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/installed"
 )
 
 func TestMirrorOutlastsDamageToAnyFileOfItsCache(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
 	w.run("import", "acme/web", work.Dir)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -17,18 +16,12 @@ import (
 
 	"kedge.dev/kedge/internal/admin"
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
-func needsLFS(t *testing.T) {
-	t.Helper()
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("needs git-lfs")
-	}
-}
-
 func TestMirrorOwesAnLFSObjectWithoutItsWorkFolderAndAfterItsEnd(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), "icon": lfsPointer("icon")})
 	w.incomplete(oidOf("logo"), "mirror", "acme/web", work.Dir)
@@ -66,7 +59,7 @@ func TestMoveTakesStoredLFSObjectsThatMightBeKeptElsewhere(t *testing.T) {
 }
 
 func TestLFSObjectThatIsLostBehindItsLinkHoldsUpNothing(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	c, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), "icon": lfsPointer("icon"), lfsFile(".git/lfs", "logo"): "logo", lfsFile(".git/lfs", "icon"): "icon"})
 	w.run("import", "old/web", work.Dir)

@@ -8,10 +8,11 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/base/installed"
 )
 
 func TestRefusedLFSObjectHoldsBackOnlyItsRefs(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	large := noise(1, 50_000)
 	work.Git("checkout", "-b", "large")
@@ -67,7 +68,7 @@ func TestRefusedLFSObjectIsForgottenWithItsRef(t *testing.T) {
 }
 
 func TestSourceThatRefusesLFSRequestsMayHaveTheObjects(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo")})
 	for repo, status := range map[string]int{"acme/a": http.StatusMethodNotAllowed, "acme/b": http.StatusNotImplemented} {
@@ -88,7 +89,7 @@ func TestSourceThatRefusesLFSRequestsMayHaveTheObjects(t *testing.T) {
 }
 
 func TestLFSRefusalInAHostsOwnWordsHoldsBackNoOtherRef(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	work.Git("checkout", "-b", "art")
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})

@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/installed"
 )
 
 func TestPushCopiesTheRefsToEachKindOfHostWithoutLFS(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	c, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
 	w.run("import", "acme/web", work.Dir)

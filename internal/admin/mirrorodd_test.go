@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -155,7 +156,7 @@ func TestImportPassesOverADamagedLFSObjectOfAnAlternate(t *testing.T) {
 }
 
 func TestMirrorOfAURLTriesEachSizeOfAnLFSObject(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	files := map[string]string{}
 	for i := range 8 { // Which of two pointers is read last depends on their ids.

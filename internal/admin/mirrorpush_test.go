@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/admin"
+	"kedge.dev/kedge/internal/base/installed"
 )
 
 func TestPushNeverWritesThroughASymbolicRef(t *testing.T) {
@@ -59,7 +60,7 @@ func TestPushLeavesARollbackOnTheOtherHost(t *testing.T) {
 }
 
 func TestPushSendsTheLFSObjectsOfRefsThatAreThereAlready(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	work.Commit(map[string]string{"logo": lfsPointer("logo"), lfsFile(".git/lfs", "logo"): "logo"})
 	w.run("import", "acme/web", work.Dir)
@@ -145,7 +146,7 @@ func TestPushLeavesADefaultBranchThatMovesWithOneOfItsRefs(t *testing.T) {
 }
 
 func TestPushToAKedgeGivesTheOptionsThatItNeeds(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	_, w, work := oneCommit(t)
 	work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs -text\n", "lost.bin": lfsPointer("lost")})
 	tree, err := work.Try([]byte("040000 tree "+work.Git("rev-parse", "HEAD^{tree}")+"\t.git\n"), "mktree")

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -114,7 +115,7 @@ func contentsOf(t *testing.T, work *testcluster.Repo, url string) string {
 
 // Passes are killed or cut off at a random request, and work folders are lost. Whatever succeeds in the end must be whole.
 func TestMirrorOfARandomHistoryEndsEqual(t *testing.T) {
-	needsLFS(t)
+	installed.Need(t, "git-lfs")
 	t.Parallel()
 	const noFault = 1 << 30
 	for seed, kind := range []string{"from a folder", "from a Kedge", "to a Kedge's URL", "from http-backend", "to http-backend"} {

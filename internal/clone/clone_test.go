@@ -5,11 +5,11 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/clone"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/cone"
@@ -190,9 +190,7 @@ func TestSubmodules(t *testing.T) {
 
 func TestLFS(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("needs git-lfs")
-	}
+	installed.Need(t, "git-lfs")
 	r := newRig(t)
 	r.git(r.home, "lfs", "install", "--skip-repo")
 	r.git(r.home, "config", "--global", "lfs.url", "file://"+r.origin.Dir+"/.git")

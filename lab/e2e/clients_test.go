@@ -9,14 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/git/hashtest"
 )
-
-// requireClients, if set, makes a missing client a failure. CI sets it.
-//
-// So no client's test is skipped unseen. The gain was not measured. It is off because few machines have every
-// client. Set it where all are installed. No journal entry covers it.
-const requireClients = "KEDGE_TEST_ALL_CLIENTS"
 
 // currentClients names a folder whose bin has the newest git, and a python with the newest pygit2 and dulwich. CI sets it.
 const currentClients = "KEDGE_TEST_CURRENT_CLIENTS"
@@ -108,11 +103,7 @@ func TestOtherClients(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if out, err := exec.Command(client.probe[0], client.probe[1:]...).CombinedOutput(); err != nil {
-				report := t.Skipf
-				if os.Getenv(requireClients) != "" {
-					report = t.Fatalf
-				}
-				report("%s is not here (%s): %v: %.300s", name, client.install, err, out)
+				installed.Missing(t, "%s is not here (%s): %v: %.300s", name, client.install, err, out)
 			}
 			t.Run("plain", func(t *testing.T) { client.work(t, c, "acme/"+name, "", "0") })
 			t.Run("view", func(t *testing.T) { client.work(t, c, "views/"+name, "/only/agent", "0") })

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/base/child"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -328,9 +329,7 @@ func guide(t *testing.T, word string) string {
 // runBalancer runs a program with the guide's settings. It uses the second server only if the first fails.
 func runBalancer(t *testing.T, program, first, second string) (address string) {
 	path := "/usr/sbin/" + program
-	if _, err := os.Stat(path); err != nil {
-		t.Skipf("%s is not installed", program)
-	}
+	installed.Need(t, path)
 	dir, address := t.TempDir(), child.FreeAddress()
 	file := filepath.Join(dir, "settings")
 	args := []string{"-db", "-f", file}

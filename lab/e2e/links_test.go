@@ -8,10 +8,11 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+
+	"kedge.dev/kedge/internal/base/installed"
 )
 
 // Each answer that names the cluster's host is asked for behind each kind of front.
@@ -83,9 +84,7 @@ func TestLinksLeadToPlainHTTPOnlyIfThatIsKnown(t *testing.T) {
 }
 
 func TestLFSWorksWhenGitSendsItsOwnAuthorization(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not here")
-	}
+	installed.Need(t, "git-lfs")
 	c := start(t, config{})
 	server, _ := url.Parse(c.Servers[0].URL)
 	forward := fullDuplex(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -86,7 +87,7 @@ func TestOtherClientsPushThroughAProxyThatRewrites(t *testing.T) {
 		t.Run(fmt.Sprint(test.client, i), func(t *testing.T) {
 			client := clients[test.client]
 			if err := exec.CommandContext(t.Context(), client.probe[0], client.probe[1:]...).Run(); err != nil {
-				t.Skipf("%s is not here (%s)", test.client, client.install)
+				installed.Missing(t, "%s is not here (%s)", test.client, client.install)
 			}
 			if err := test.push(t, c, client, fmt.Sprint("acme/web", i)); err != nil {
 				t.Error(err)
@@ -111,7 +112,7 @@ func (w rewriting) pushByPath(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			client := clients[name]
 			if err := exec.CommandContext(t.Context(), client.probe[0], client.probe[1:]...).Run(); err != nil {
-				t.Skipf("%s is not here (%s)", name, client.install)
+				installed.Missing(t, "%s is not here (%s)", name, client.install)
 			}
 			if err := w.push(t, c, client, "acme/"+name); err != nil {
 				t.Error(err)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/base/long"
 )
 
@@ -17,11 +18,7 @@ var sources = []string{"collect.pml", "commit.pml", "dropped.pml", "pins.pml", "
 // explore returns Spin's report on a model, with the given names defined.
 func explore(t *testing.T, source string, defines ...string) string {
 	t.Helper()
-	for _, program := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("the protocols were not checked, since %s is not installed", program)
-		}
-	}
+	installed.Need(t, "spin", "gcc")
 	if testing.Short() {
 		t.Skip("it compiles a verifier")
 	}

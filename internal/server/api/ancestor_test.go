@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"os/exec"
 	"path"
 	"strings"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/loss"
@@ -19,9 +19,7 @@ import (
 )
 
 func TestVerifyNamesAnAncestorOnlyToAnAdministratorOfAll(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not installed")
-	}
+	installed.Need(t, "git-lfs")
 	c, admins := start(t, 1)
 	root := admins[0]
 	root.create()

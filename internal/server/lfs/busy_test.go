@@ -6,21 +6,19 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/git/gittest"
 	"kedge.dev/kedge/internal/server/reply"
 )
 
 func TestStockClientRepeatsABatchThatMeetsABusyServer(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not installed")
-	}
+	installed.Need(t, "git-lfs")
 	t.Parallel()
 	var batches atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -9,11 +9,11 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"os/exec"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/log/wal"
@@ -38,9 +38,7 @@ func hashesIn(t *testing.T, r io.Reader) map[string]string {
 }
 
 func TestFilesAndArchivesHaveWhatGitLFSGives(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not installed")
-	}
+	installed.Need(t, "git-lfs")
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	s, work := c.Servers[0], c.Init(t)

@@ -10,12 +10,12 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git/scratch/scratchtest"
@@ -160,9 +160,7 @@ func TestBatchOffersNoObjectThatIsKnownToBeDamaged(t *testing.T) {
 }
 
 func TestStockClientRepairsDamagedObjects(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not installed")
-	}
+	installed.Need(t, "git-lfs")
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{})
 	s, changed, cut := c.Servers[0], noise(1, 1000), noise(2, 1000)

@@ -3,10 +3,10 @@ package lfs_test
 import (
 	"fmt"
 	"net/http"
-	"os/exec"
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -75,9 +75,7 @@ func TestALandingFromAForkKnowsEveryFormOfPointer(t *testing.T) {
 }
 
 func TestTheAdviceOfARefusedLandingWorks(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not installed")
-	}
+	installed.Need(t, "git-lfs")
 	t.Parallel()
 	c, work := forked(t)
 	s := c.Servers[0]

@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -50,9 +50,7 @@ func get(t *testing.T, s *testcluster.Server, token, repo, content string, want 
 }
 
 func TestStockClient(t *testing.T) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not installed")
-	}
+	installed.Need(t, "git-lfs")
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Config{Servers: 2, TLS: true})
 	files := map[string]string{"small.bin": noise(1, 1000), "many-parts.bin": noise(2, 20<<20), "other.bin": noise(3, 300<<10)}

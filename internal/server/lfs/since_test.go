@@ -8,21 +8,19 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 // withFiles returns a client's repository with so many LFS objects, and their contents.
 func withFiles(t *testing.T, c *testcluster.Cluster, n int) (work *testcluster.Repo, contents []string) {
-	if _, err := exec.LookPath("git-lfs"); err != nil {
-		t.Skip("git-lfs is not installed")
-	}
+	installed.Need(t, "git-lfs")
 	files := map[string]string{}
 	for i := range n {
 		contents = append(contents, fmt.Sprint("secret ", i))
