@@ -21,6 +21,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -150,7 +151,7 @@ func TestEarlyPackLacksNoTagThatItsReadFinds(t *testing.T) {
 	answer := f.drafted(func() {
 		objects := compose.Pack{Hash: hashtest.Hash}
 		tag := must(objects.Add(git.TypeTag, []byte(f.expand("object {tip}\ntype commit\ntag v1\ntagger a <a@example.com> 1 +0000\n\nm\n"))))
-		c := access.Own(f.other.replicas, f.repo, owner)
+		c := accesstest.Admin(f.other.replicas, f.repo, owner)
 		defer c.Close()
 		must(c.Push(f.Context(), push.Request{Updates: []wal.Update{{Name: "refs/tags/v1", New: tag}}, Pack: bytes.NewReader(objects.Bytes())}))
 	}, nil)

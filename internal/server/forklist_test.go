@@ -6,12 +6,12 @@ import (
 
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 )
 
 func TestListOfForksThatMayBePartialMustBeAskedFor(t *testing.T) {
 	w := newWorld(t)
-	c := access.Own(w.other.replicas, "acme/web", owner)
+	c := accesstest.Admin(w.other.replicas, "acme/web", owner)
 	defer c.Close()
 	// Its version is more than its lineage adds up to, as after an older build's second undelete.
 	earlier := wal.Ancestor{Incarnation: wal.Incarnation{Repo: "acme/old", Born: 1}, Through: 5, Undeleted: true, Copied: true}

@@ -36,7 +36,7 @@ import (
 	"kedge.dev/kedge/internal/log/level"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/push"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
@@ -304,7 +304,7 @@ func commitOf(word string) string {
 }
 
 func (s *scene) change(on *testServer, e wal.Entry) {
-	c := access.Own(on.replicas, s.repo, owner)
+	c := accesstest.Admin(on.replicas, s.repo, owner)
 	defer c.Close()
 	verdict := must(c.Change(s.Context(), func(now *replica.Snapshot) (wal.Entry, error) {
 		if e.Configure != nil {

@@ -15,6 +15,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
@@ -72,7 +73,7 @@ func (c *client) pushCopy(a *attempt, identity wal.Request) {
 	var position wal.Position
 	s := c.anyServer(c.d)
 	err := c.request(s, func(ctx context.Context, _ *propose.Proposer) (err error) {
-		caller := access.Own(s.replicas, repo, a.name)
+		caller := accesstest.Admin(s.replicas, repo, a.name)
 		defer caller.Close()
 		position, err = caller.Push(ctx, request)
 		return err

@@ -12,6 +12,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
@@ -61,7 +62,7 @@ func (c *client) fork(s *server, parent, f *fork) {
 	c.logf("%s forks %s as %s on %s", c.name, from, f.repo, s.Name)
 	var result forks.Result
 	err := c.request(s, func(ctx context.Context, _ *propose.Proposer) (err error) {
-		original, copied := access.Own(s.replicas, from, ""), access.Own(s.replicas, f.repo, "")
+		original, copied := accesstest.Admin(s.replicas, from, ""), accesstest.Admin(s.replicas, f.repo, "")
 		defer original.Close()
 		defer copied.Close()
 		original.Begin(access.NamedAt(born))

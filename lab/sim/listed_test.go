@@ -17,6 +17,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 )
 
 // From firstListedSeed on, fetches use the reads of their listings. Meanwhile one of two servers bans an object, deletes the repository or makes it private.
@@ -110,7 +111,7 @@ func (w *world) runKeptListings() {
 }
 
 func (r *listedRound) change(gate int, e wal.Entry) wal.Position {
-	c := access.Own(r.gates[gate].Replicas, r.repo, "admin")
+	c := accesstest.Admin(r.gates[gate].Replicas, r.repo, "admin")
 	defer c.Close()
 	verdict := must(c.Change(r.t.Context(), func(s *replica.Snapshot) (wal.Entry, error) {
 		if e.Configure != nil {

@@ -15,7 +15,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/repo/push"
@@ -101,7 +101,7 @@ func (c *client) leakAround(ctx context.Context, l *leaks) {
 			_ = c.gc(s, name)
 		case n < 7:
 			_ = c.request(s, func(ctx context.Context, _ *propose.Proposer) error {
-				parent, child := access.Own(s.replicas, pick(c.d, leaky...), ""), access.Own(s.replicas, name, "")
+				parent, child := accesstest.Admin(s.replicas, pick(c.d, leaky...), ""), accesstest.Admin(s.replicas, name, "")
 				defer parent.Close()
 				defer child.Close()
 				_, err := s.upkeep.Forks.Fork(ctx, parent, child, forks.Options{})

@@ -16,7 +16,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/push"
 )
@@ -145,7 +145,7 @@ func (c *client) undelete(s *server, f *fork) {
 	c.logf("%s undeletes position %d as %s on %s", c.name, at, f.repo, s.Name)
 	var result forks.Result
 	err := c.request(s, func(ctx context.Context, _ *propose.Proposer) (err error) {
-		original, undeleted := access.Own(s.replicas, repo, ""), access.Own(s.replicas, f.repo, "")
+		original, undeleted := accesstest.Admin(s.replicas, repo, ""), accesstest.Admin(s.replicas, f.repo, "")
 		defer original.Close()
 		defer undeleted.Close()
 		result, err = s.upkeep.Forks.Undelete(ctx, original, undeleted, at, nil)

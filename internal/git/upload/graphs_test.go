@@ -199,7 +199,8 @@ func TestSmallCommitsCannotHaveALargeParentReadWithoutEnd(t *testing.T) {
 	objects := origin.Set().Counting(&read)
 	commits, err := paths.Filters{}.Lacking(t.Context(), objects, origin.ID("main"), 2*children)
 	spec := packer.GraphSpec{Pack: objects.Files()[0], Objects: objects}
-	if err := errors.Join(err, packer.WriteGraph(t.Context(), io.Discard, spec), paths.Write(t.Context(), io.Discard, objects, commits, nil, paths.Lanes{})); err != nil {
+	_, graphErr := packer.WriteGraph(t.Context(), io.Discard, spec)
+	if err := errors.Join(err, graphErr, paths.Write(t.Context(), io.Discard, objects, commits, nil, paths.Lanes{})); err != nil {
 		t.Fatal(err)
 	}
 	if times := read / parentBytes; times > children/2 {

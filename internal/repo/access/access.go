@@ -280,12 +280,6 @@ func lacks(need auth.Access, repo wal.Repo) error {
 	return &Denial{Cause: Forbidden, Reason: fmt.Sprintf("the token does not give %s access to %s", need, repo)}
 }
 
-// Own returns the server's own caller of a repository, which may do everything.
-func Own(replicas *propose.Set, repo wal.Repo, actor string) *Caller {
-	grant := &auth.Grant{Subject: actor, Repos: []string{"*"}, Access: auth.Admin}
-	return &Caller{Grant: grant, door: door{gate: new(Gate), replica: replicas.Open(repo)}}
-}
-
 // admitIfPublic may still deny for [replica.RecentAge] after a repository is made public.
 // Every Git fetch starts with a request that has no token, and a fresh read of the
 // index to refuse it would add a read to each fetch. Success only admits the caller:

@@ -23,7 +23,7 @@ type door struct {
 	replica *propose.Proposer
 	// token is nil if the request has none. It need not give access to this repository.
 	token *auth.Grant
-	// answer has the request's visits. It is nil for the server's own door.
+	// answer has the request's visits.
 	answer *Answer
 	// unlessPublic is nil if the token gives access. Otherwise it is the answer
 	// to a request for a repository that is not public.

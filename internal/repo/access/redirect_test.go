@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/cache"
 	"kedge.dev/kedge/internal/log/wal"
@@ -40,7 +41,7 @@ func TestRedirectAfterADeletionHasThatDeletion(t *testing.T) {
 			store := buckettest.NewMemory()
 			deleter, redirector := gateAt(t, store, time.Millisecond), gateAt(t, store, latency)
 			change := func(e wal.Entry) wal.Position {
-				c := Own(deleter.Replicas, repo, "ann")
+				c := &Caller{Grant: &auth.Grant{Subject: "ann", Repos: []string{"*"}, Access: auth.Admin}, door: door{gate: deleter, replica: deleter.Replicas.Open(repo)}}
 				defer c.Close()
 				verdict, err := c.Change(t.Context(), func(*replica.Snapshot) (wal.Entry, error) { return e, nil })
 				if err != nil || verdict.Code != wal.Accepted {

@@ -13,7 +13,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 )
 
 func TestEveryPositionIsListedHoweverManyRefsHaveChanged(t *testing.T) {
@@ -26,7 +26,7 @@ func TestEveryPositionIsListedHoweverManyRefsHaveChanged(t *testing.T) {
 	defer disk.Close()
 	replicas := propose.New(replica.Config{Bucket: buckettest.NewMemory(), Cache: disk}, propose.Config{})
 	defer replicas.Close()
-	caller := access.Own(replicas, "acme/web", "test")
+	caller := accesstest.Admin(replicas, "acme/web", "test")
 	defer caller.Close()
 
 	random, now, past := rand.New(rand.NewPCG(1, 2)), map[string]git.ID{}, map[wal.Position]map[string]git.ID{}

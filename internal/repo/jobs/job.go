@@ -169,7 +169,7 @@ func (j *Job) WithTurns(ctx context.Context) context.Context {
 func (j *Job) Step(ctx context.Context, t Task, fn func(context.Context, *replica.Snapshot) error) error {
 	j.Task = t
 	defer pprof.SetGoroutineLabels(ctx)
-	ctx = pprof.WithLabels(ctx, pprof.Labels(taskLabel, string(t)))
+	ctx = pprof.WithLabels(ctx, pprof.Labels(TaskLabel, string(t)))
 	pprof.SetGoroutineLabels(ctx)
 	defer func(start time.Time) {
 		j.Metrics.seconds.WithLabelValues(string(t)).Add(time.Since(start).Seconds())

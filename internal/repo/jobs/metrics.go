@@ -1,9 +1,6 @@
 package jobs
 
 import (
-	"context"
-	"runtime/pprof"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -57,11 +54,5 @@ func NewMetrics(r prometheus.Registerer) Metrics {
 	}
 }
 
-// taskLabel names a step's task in profiles.
-const taskLabel = "upkeep"
-
-// TaskOf returns the task of the step that has a context, if there is one.
-func TaskOf(ctx context.Context) Task {
-	t, _ := pprof.Label(ctx, taskLabel)
-	return Task(t)
-}
+// TaskLabel names a step's task in profiles.
+const TaskLabel = "upkeep"

@@ -6,7 +6,7 @@ import (
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
@@ -79,7 +79,7 @@ func TestWritersForkPutsNoBanOnADeletedRepository(t *testing.T) {
 		s.on(grandchild).deleteRepository()
 		deleted := s.on(child).state().Log.Deleted
 		for _, name := range []wal.Repo{child, grandchild, "cat/app"} {
-			parent, writer := access.Own(s.replicas, testRepo, ""), access.Own(s.replicas, name, "")
+			parent, writer := accesstest.Admin(s.replicas, testRepo, ""), accesstest.Admin(s.replicas, name, "")
 			writer.Grant.Access = auth.Write
 			if _, err := s.Forks.Fork(w.Context(), parent, writer, forks.Options{}); err != nil {
 				w.Errorf("a writer's fork as %s ended with %v", name, err)

@@ -20,7 +20,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/trail"
 )
@@ -100,7 +100,7 @@ func TestNoChangeSucceedsWithoutAWriteThatTheStoreDropsBeforeItsSwap(t *testing.
 		sorts   []string
 	}{
 		"fork": {child, pushed, func(s *server) error {
-			parent, fork := access.Own(s.replicas, testRepo, ""), access.Own(s.replicas, child, "")
+			parent, fork := accesstest.Admin(s.replicas, testRepo, ""), accesstest.Admin(s.replicas, child, "")
 			defer parent.Close()
 			defer fork.Close()
 			o := forks.Options{LifetimeSeconds: 3600, Hooks: []wal.Hook{{URL: "https://ci.example"}}, MarkHook: markHook}

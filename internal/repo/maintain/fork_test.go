@@ -18,6 +18,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/browse"
 	forks "kedge.dev/kedge/internal/repo/fork"
 	"kedge.dev/kedge/internal/repo/limit"
@@ -30,7 +31,7 @@ const (
 )
 
 func (s *server) tryFork(ctx context.Context, name wal.Repo, born wal.Position) error {
-	parent, fork := access.Own(s.config.Replicas, s.repo, ""), access.Own(s.config.Replicas, name, "")
+	parent, fork := accesstest.Admin(s.config.Replicas, s.repo, ""), accesstest.Admin(s.config.Replicas, name, "")
 	defer parent.Close()
 	defer fork.Close()
 	parent.Begin(access.NamedAt(born))

@@ -7,13 +7,13 @@ import (
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
 // checkReaders fails unless, for the window, each earlier value of a branch is read whole, or is said to have been purged.
 func (g *saga) checkReaders(r *self) {
-	caller := access.Own(g.config.Replicas, r.name, "")
+	caller := accesstest.Admin(g.config.Replicas, r.name, "")
 	defer caller.Close()
 	for _, m := range r.past {
 		if m.at == 0 || time.Since(m.until) >= g.retain {

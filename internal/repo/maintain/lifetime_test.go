@@ -11,14 +11,14 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
 const testLifetime = 20 * time.Minute
 
 func (s *server) forkWithLifetime(name wal.Repo) *server {
-	parent, fork := access.Own(s.replicas, s.repo, ""), access.Own(s.replicas, name, "")
+	parent, fork := accesstest.Admin(s.replicas, s.repo, ""), accesstest.Admin(s.replicas, name, "")
 	defer parent.Close()
 	defer fork.Close()
 	must(s.Forks.Fork(s.Context(), parent, fork, forks.Options{LifetimeSeconds: int64(testLifetime / time.Second)}))

@@ -62,7 +62,8 @@ func TestSmallCommitsCannotHaveLargeTreesReadWithoutEnd(t *testing.T) {
 			lacking := must(paths.Filters{}.Lacking(ctx, objects, main, commits))
 			for name, work := range map[string]func() error{
 				"the graph": func() error {
-					return packer.WriteGraph(ctx, io.Discard, packer.GraphSpec{Pack: objects.Files()[0], Objects: objects})
+					_, err := packer.WriteGraph(ctx, io.Discard, packer.GraphSpec{Pack: objects.Files()[0], Objects: objects})
+					return err
 				},
 				"the filters": func() error { return paths.Write(ctx, io.Discard, objects, lacking, nil, paths.Lanes{}) },
 				"a clone":     func() error { return upload.WritePack(ctx, io.Discard, objects, nil, []git.ID{main}) },

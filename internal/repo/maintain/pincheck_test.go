@@ -15,7 +15,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
@@ -24,7 +24,7 @@ func (s *server) forkPausedAtSnapshot(ctx context.Context, name wal.Repo, meanwh
 	s.with(func(c *propose.Proposer, snap *replica.Snapshot) {
 		must(c.AwaitBase(s.Context(), snap.Head.Index.Checkpoint.Position)).Release()
 	})
-	parent, fork := access.Own(s.config.Replicas, s.repo, ""), access.Own(s.config.Replicas, name, "")
+	parent, fork := accesstest.Admin(s.config.Replicas, s.repo, ""), accesstest.Admin(s.config.Replicas, name, "")
 	defer parent.Close()
 	defer fork.Close()
 	var once sync.Once

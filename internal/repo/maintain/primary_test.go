@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"sync"
@@ -91,7 +92,7 @@ func (s *server) holdUploads(t jobs.Task) (held *atomic.Int64, release func()) {
 	held = new(atomic.Int64)
 	released := make(chan struct{})
 	s.client.Intercept(func(ctx context.Context, call buckettest.Call, apply func() error) error {
-		if call.Op == buckettest.Put && strings.HasSuffix(call.Key, ".pack") && jobs.TaskOf(ctx) == t {
+		if task, _ := pprof.Label(ctx, jobs.TaskLabel); call.Op == buckettest.Put && strings.HasSuffix(call.Key, ".pack") && jobs.Task(task) == t {
 			held.Add(1)
 			defer held.Add(-1)
 			select {

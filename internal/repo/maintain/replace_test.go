@@ -14,13 +14,13 @@ import (
 	"kedge.dev/kedge/internal/git/hashtest"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/push"
 )
 
 // restore leaves the repository with main alone, at a commit that it stores.
 func (s *server) restore(main git.ID) (wal.Position, error) {
-	c := access.Own(s.replicas, s.repo, "admin")
+	c := accesstest.Admin(s.replicas, s.repo, "admin")
 	defer c.Close()
 	bundle := fmt.Sprintf("%s%v refs/heads/main\n\n", push.BundleSignature(hashtest.Hash), main)
 	return c.Restore(s.Context(), push.RestoreRequest{Bundle: strings.NewReader(bundle)})
@@ -68,7 +68,7 @@ func TestRestoreAndDeletionDoNotKeepOvertakingEachOther(t *testing.T) {
 			return err
 		},
 		"deletion": func(s *server, _ git.ID) error {
-			c := access.Own(s.replicas, testRepo, "admin")
+			c := accesstest.Admin(s.replicas, testRepo, "admin")
 			defer c.Close()
 			_, err := c.Change(s.Context(), func(*replica.Snapshot) (wal.Entry, error) { return wal.Entry{Delete: &wal.Delete{}}, nil })
 			return err

@@ -12,7 +12,7 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/jobs"
 )
 
@@ -143,7 +143,7 @@ func TestSweepSparesWhatACheckpointKeepsAfterARestore(t *testing.T) {
 			}
 		}))
 		cold := w.start()
-		parent, fork := access.Own(cold.replicas, testRepo, ""), access.Own(cold.replicas, child, "")
+		parent, fork := accesstest.Admin(cold.replicas, testRepo, ""), accesstest.Admin(cold.replicas, child, "")
 		defer parent.Close()
 		defer fork.Close()
 		if _, err := cold.Forks.Undelete(w.Context(), parent, fork, s.state().Log.Deleted, nil); err != nil {

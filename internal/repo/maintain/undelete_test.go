@@ -14,7 +14,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	forks "kedge.dev/kedge/internal/repo/fork"
 )
 
@@ -26,7 +26,7 @@ func (s *server) deleteAndReuse() wal.Position {
 }
 
 func (s *server) undelete(deleted wal.Position, as wal.Repo) error {
-	parent, child := access.Own(s.config.Replicas, s.repo, ""), access.Own(s.config.Replicas, as, "")
+	parent, child := accesstest.Admin(s.config.Replicas, s.repo, ""), accesstest.Admin(s.config.Replicas, as, "")
 	defer parent.Close()
 	defer child.Close()
 	result, err := s.Forks.Undelete(s.Context(), parent, child, deleted, nil)
@@ -179,7 +179,7 @@ func TestDeletingWithoutEndDoesNotKeepCheckpointsOut(t *testing.T) {
 		s.slowDown(30 * time.Millisecond)
 		for range 300 {
 			s.push("main", git.ID{}, adding(blob(1, 100)))
-			c := access.Own(s.replicas, testRepo, "")
+			c := accesstest.Admin(s.replicas, testRepo, "")
 			must(0, s.AwaitRoom(w.Context(), c))
 			c.Close()
 			s.log(wal.Entry{Delete: &wal.Delete{}})

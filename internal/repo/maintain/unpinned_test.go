@@ -9,7 +9,7 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 )
 
 // forkWithPin makes a fork that has pushed. To lose its pin, the parent is put back to before it, with no pins.
@@ -71,7 +71,7 @@ func TestUndeleteThatIsCutOffLosesNothing(t *testing.T) {
 				fork, main := w.forkWithPin(c.lost)
 				fork.log(wal.Entry{Delete: &wal.Delete{}})
 				deleted, victim := fork.state().Log.Deleted, w.start()
-				from, to := access.Own(victim.replicas, child, ""), access.Own(victim.replicas, c.name, "")
+				from, to := accesstest.Admin(victim.replicas, child, ""), accesstest.Admin(victim.replicas, c.name, "")
 				_, killed := victim.Forks.Undelete(victim.killAt(n), from, to, deleted, nil)
 				from.Close()
 				to.Close()

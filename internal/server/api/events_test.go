@@ -136,13 +136,8 @@ func newReceiver(t *testing.T) *receiver {
 		if err != nil {
 			return
 		}
-		var (
-			d    webhook.Delivery
-			unix int64
-		)
-		signature := request.Header.Get(webhook.SignatureHeader)
-		fmt.Sscanf(signature, "t=%d,", &unix)
-		if request.URL.Path != "/" || signature != webhook.Sign(hookSecret, unix, body) || json.Unmarshal(body, &d) != nil {
+		var d webhook.Delivery
+		if request.URL.Path != "/" || !isSigned(request.Header, body) || json.Unmarshal(body, &d) != nil {
 			t.Errorf("a bad delivery to %s: %s", request.URL, body)
 		}
 		if r.down.Load() {

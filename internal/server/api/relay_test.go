@@ -20,6 +20,7 @@ import (
 	"kedge.dev/kedge/internal/propose"
 	"kedge.dev/kedge/internal/replica"
 	"kedge.dev/kedge/internal/repo/access"
+	"kedge.dev/kedge/internal/repo/access/accesstest"
 	"kedge.dev/kedge/internal/repo/maintain"
 	"kedge.dev/kedge/internal/server/reply"
 )
@@ -53,7 +54,7 @@ func newUpkeep(t *testing.T, retain time.Duration) (*maintain.Service, *access.C
 	b := buckettest.NewMemory()
 	replicas := propose.New(replica.Config{Bucket: b, Cache: disk}, propose.Config{})
 	upkeep := maintain.New(maintain.Config{Bucket: b, Replicas: replicas, Retain: retain})
-	caller := access.Own(replicas, "acme/web", "ann")
+	caller := accesstest.Admin(replicas, "acme/web", "ann")
 	t.Cleanup(func() {
 		caller.Close()
 		upkeep.Close()

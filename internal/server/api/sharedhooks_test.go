@@ -1,6 +1,9 @@
 package api
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -37,10 +40,7 @@ func newPlatform(t *testing.T) *platform {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		var unix int64
-		signature := r.Header.Get(webhook.SignatureHeader)
-		fmt.Sscanf(signature, "t=%d,", &unix)
-		if signature != webhook.Sign(hookSecret, unix, body) {
+		if !isSigned(r.Header, body) {
 			t.Errorf("a bad signature of %s", body)
 		}
 		p.mu.Lock()
@@ -150,4 +150,12 @@ func TestOnlyAnOwnersAdministratorSeesOrChangesItsHooks(t *testing.T) {
 	if listed := a.ok("GET hooks", ""); strings.Contains(listed, "secret") {
 		t.Errorf("the list has a secret: %s", listed)
 	}
+}
+
+// isSigned checks a delivery as the manual tells a receiver to.
+func isSigned(header http.Header, body []byte) bool {
+	sent, signature, _ := strings.Cut(strings.TrimPrefix(header.Get(webhook.SignatureHeader), "t="), ",v1=")
+	mac := hmac.New(sha256.New, []byte(hookSecret))
+	fmt.Fprintf(mac, "%s.%s", sent, body)
+	return signature == hex.EncodeToString(mac.Sum(nil))
 }

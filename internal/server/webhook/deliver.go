@@ -1,7 +1,6 @@
 package webhook
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/hmac"
@@ -49,12 +48,7 @@ type Delivery struct {
 	Parent  wal.Repo `json:"parent,omitempty"`
 }
 
-// Sign returns the signature of a body that is sent at a time.
-func Sign(secret string, unix int64, body []byte) string {
-	signature, _ := sign(secret, unix, bytes.NewReader(body)) // Reading memory cannot fail.
-	return signature
-}
-
+// sign returns the signature of a body that is sent at a time.
 func sign(secret string, unix int64, body io.Reader) (string, error) {
 	mac := hmac.New(sha256.New, []byte(secret))
 	fmt.Fprintf(mac, "%d.", unix)

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 )
 
@@ -25,7 +26,7 @@ func TestOnlyPublicAddressesAreDialled(t *testing.T) {
 // The expected value is from: printf '1700000000.{}' | openssl dgst -sha256 -hmac secret
 func TestSignatureIsAsDocumented(t *testing.T) {
 	const want = "t=1700000000,v1=b8569b78799ff9e3cbff0fc2d63a33a2b57f3282abd07c37ae5e8e7d79a5f163"
-	if got := Sign("secret", 1700000000, []byte("{}")); got != want {
-		t.Errorf("got %s", got)
+	if got, err := sign("secret", 1700000000, strings.NewReader("{}")); got != want || err != nil {
+		t.Errorf("got %s, %v", got, err)
 	}
 }

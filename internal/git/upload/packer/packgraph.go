@@ -26,16 +26,10 @@ type GraphSpec struct {
 	Forward bool
 }
 
-// WriteGraph writes a graph for [graph.Of]. How much it lists, and which deltas it makes, depends on the build and on what was cached.
-func WriteGraph(ctx context.Context, w io.Writer, spec GraphSpec) error {
-	_, err := writeGraph(ctx, w, spec)
-	return err
-}
-
 // AttachGraph returns a pack that has no graph with one, which it has read back. Content has the pack's bytes.
 func AttachGraph(ctx context.Context, space *scratch.Space, content io.ReaderAt, spec GraphSpec) (*scratch.Spool, *pack.File, error) {
 	section, whole := space.Spool(), space.Spool()
-	digest, err := writeGraph(ctx, section, spec)
+	digest, err := WriteGraph(ctx, section, spec)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,7 +62,8 @@ type graphMaker struct {
 	entry   graph.Entry
 }
 
-func writeGraph(ctx context.Context, w io.Writer, spec GraphSpec) (graph.Digest, error) {
+// WriteGraph writes a graph for [graph.Of]. How much it lists, and which deltas it makes, depends on the build and on what was cached.
+func WriteGraph(ctx context.Context, w io.Writer, spec GraphSpec) (graph.Digest, error) {
 	j := &job{Spec: Spec{Objects: spec.Objects, Graph: history.NewGraph(ctx, spec.Objects, nil)}, ctx: ctx}
 	m := graphMaker{lister: j.newLister(spec.Pack.Len()), earlier: newEarlierGraphs(ctx, spec.From)}
 	out, forward := graph.NewWriter(ctx, w, spec.Pack), forwarder{job: j, file: spec.Pack, earlier: m.earlier, makes: spec.Forward}
