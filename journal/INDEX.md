@@ -245,7 +245,6 @@
 1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
-1. [Git never waits and repeats a push that is over a rate](bugs/open/limited-push-is-never-retried.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
 1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
@@ -259,7 +258,7 @@
 1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
-1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md)
+1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md) (partly fixed)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [A clone waits a minute for a store that throttles every read](bugs/open/throttled-read-waits-a-minute.md)
 1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
@@ -992,6 +991,7 @@
 1. [Git LFS did not work through `URL/active`](bugs/fixed/lfs-through-the-active-view.md)
 1. [Pushes by libgit2 and go-git failed behind nginx with a prefix and no header](bugs/fixed/libgit2-fails-behind-plain-nginx.md)
 1. [Every depth-1 clone by libgit2 1.9 failed](bugs/fixed/libgit2-shallow-clone.md)
+1. [Git never waits and repeats a push that is over a rate](bugs/fixed/limited-push-is-never-retried.md)
 1. [One plain push could make every gc fail](bugs/fixed/linear-push-stops-gc.md)
 1. [Clones were held to a tenth of an idle server's link](bugs/fixed/link-held-at-its-floor.md)
 1. [A cold server's listing of refs broke off if it could not read the rest of a table](bugs/fixed/listing-loses-its-table.md)

@@ -154,20 +154,3 @@ func TestLFSUploadThatTheStoreHasDroppedIsNotAcknowledged(t *testing.T) {
 		t.Errorf("the upload succeeded, and then: %v", downloading)
 	}
 }
-
-// Git waits and tries again only if a push's listing gets 429.
-func TestPushThatIsOverItsRateIsToldToWait(t *testing.T) {
-	w := newWorld(t)
-	var answers []string
-	for _, route := range []string{"GET /{owner}/{name}.git/info/refs?service=git-receive-pack", "POST /{owner}/{name}.git/git-receive-pack"} {
-		s := w.newScene(doorRows[route], doorEvent{})
-		s.useUpRate()
-		_, answer := s.ask(route, doorRows[route])
-		answers = append(answers, answer)
-	}
-	if !strings.Contains(answers[1], "requests limit") {
-		t.Fatalf("the push is not over its rate: %.400s", answers[1])
-	}
-	isTold := slices.ContainsFunc(answers, func(answer string) bool { return strings.HasPrefix(answer, "429") })
-	knownbug.ShowsIf(t, "limited-push-is-never-retried", !isTold, "neither of its requests gets 429")
-}

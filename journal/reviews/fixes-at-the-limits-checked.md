@@ -27,7 +27,7 @@ Three checks of 30 minutes found 13 bugs, and the fixes had caused eleven, in wh
 | change | why |
 |---|---|
 | f95f2122, a search for landings from before a move | It refused honest landings in ordinary repositories. [The bug is open again.](../bugs/open/unrecorded-landing-with-its-own-people.md) |
-| 98068696, a push waits for its rate | The waiting pushes [got others refused](../bugs/open/limited-push-is-never-retried.md). |
+| 98068696, a push waits for its rate | The waiting pushes [got others refused](../bugs/fixed/limited-push-is-never-retried.md). |
 | c5a0bbd2, more room for versions of a large file | Found by CI. [A few kilobytes could store a gigabyte.](../bugs/open/large-versions-find-no-disk.md) |
 
 A last check, of ten minutes on three cores, tried fbe79f28, 82a7832e, cb43ed43 and e6cbf0be. It found [one more bug](../bugs/open/server-that-fails-one-owner-stops-its-landings.md), which 82a7832e had caused.

@@ -296,7 +296,7 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 		remote, helper := w.origin+"/acme/web.git", "credential."+w.store(t, w.origin)
 		// The helper has only another user's token.
 		former := strings.Replace(remote, "//", "//former@", 1)
-		// After a refusal Git 2.56 asks for anyone's, even where there is no redirect. So nothing is hidden from it.
+		// With a recent curl, Git asks for anyone's after a refusal, even where there is no redirect. So nothing is hidden from it.
 		if _, err := r.Try(nil, "-c", helper, "push", former+"/~", "main"); err == nil {
 			if err := w.deletesOnce(t, remote, helper); err != nil {
 				t.Error(err)
@@ -307,7 +307,11 @@ func TestStaleTokenGivesWayToAGoodOne(t *testing.T) {
 			t.Error("a push in one user's name was made with another's token")
 		}
 		r.Git("-c", helper, "push", remote+"/~", "main")
-		knownbug.ShowsAs(t, "stale-netrc-hides-a-token", w.deletesOnce(t, remote, helper), "Authentication failed")
+		err, says := w.deletesOnce(t, remote, helper), "Authentication failed"
+		if err != nil && strings.Contains(err.Error(), "error: 403") { // Git is one that would erase the token.
+			says = "the token that .netrc has for this host was refused"
+		}
+		knownbug.ShowsAs(t, "stale-netrc-hides-a-token", err, says)
 	})
 }
 

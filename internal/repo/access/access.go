@@ -42,6 +42,8 @@ type Request struct {
 	// MayDelete says that the request may turn out only to delete, which no limit refuses. If
 	// it is over a rate, it is left to [Caller.Push] to refuse whatever else it does.
 	MayDelete bool
+	// AwaitsRate says that its client means to wait for a rate, but cannot repeat this request. So the server waits.
+	AwaitsRate bool
 	// counted says that it has been counted against the rates, as a request for another repository.
 	counted bool
 }
@@ -209,7 +211,7 @@ func (g *Gate) Authorize(ctx context.Context, r Request, repo wal.Repo, need aut
 		c.Grant = c.door.token
 	}
 	if err == nil {
-		err = c.countRequest()
+		err = c.countRequest(ctx)
 	}
 	if err != nil {
 		c.Close()

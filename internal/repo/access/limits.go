@@ -35,7 +35,7 @@ func overLimit(err error) error {
 // [Gate.Authorize] does it for the others.
 func (g *Gate) CountRequest(token *auth.Grant) error { return overLimit(g.Limits.Request(token, "")) }
 
-func (c *Caller) countRequest() error {
+func (c *Caller) countRequest(ctx context.Context) error {
 	if c.request.counted {
 		return nil
 	}
@@ -43,7 +43,23 @@ func (c *Caller) countRequest() error {
 	if c.request.MayDelete {
 		return nil
 	}
+	if c.request.AwaitsRate {
+		c.awaitRate(ctx)
+	}
 	return c.overRate
+}
+
+// AwaitRate lets a push that is over a rate wait for it, since no Git repeats one. If that does not help, the refusal is still due.
+func (c *Caller) AwaitRate(ctx context.Context, updates []wal.Update) {
+	if !onlyDeletes(updates) {
+		c.awaitRate(ctx)
+	}
+}
+
+func (c *Caller) awaitRate(ctx context.Context) {
+	if denial, ok := errors.AsType[*Denial](c.overRate); ok {
+		c.overRate = overLimit(c.door.gate.Limits.AwaitRequest(ctx, c.door.token, c.Repo(), denial.Limit))
+	}
 }
 
 // effectOf returns what an entry adds and frees if it is accepted. Bytes are freed only by collection.

@@ -104,6 +104,8 @@ type Keeper struct {
 	syncing chan struct{}
 	// counts is how many owners are being counted.
 	counts int
+	// waiting has the account whose rate each waiting request is over.
+	waiting []Account
 }
 
 // A tally is what one server knows of an account, beyond the table.

@@ -55,6 +55,12 @@ func Base(r *http.Request) (base url.URL, known bool) {
 	return base, told != "" || (isDirect && r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == "")
 }
 
+// HasPublicURL reports whether [Base] is what the operator has said.
+func HasPublicURL(r *http.Request) bool {
+	site, _ := r.Context().Value(siteKey{}).(Site)
+	return site.Public != nil
+}
+
 // isNamedBy reports whether Host is an address at which this server itself speaks plain HTTP. One with no port could be a balancer's 443.
 func (s Site) isNamedBy(r *http.Request) bool {
 	if s.Own != nil && s.Own.Scheme == "http" && s.Own.Port() != "" && r.Host == s.Own.Host {

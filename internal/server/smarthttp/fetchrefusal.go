@@ -7,8 +7,12 @@ import (
 	"strconv"
 )
 
-// lastGitToRepeatNoPost is the latest version that is known to give up when a POST gets 429, whatever http.maxRetries says.
-var lastGitToRepeatNoPost = []int{2, 56}
+var (
+	// firstGitToRepeat is the first version that has http.maxRetries.
+	firstGitToRepeat = []int{2, 54}
+	// lastGitToRepeatNoPost is the latest that is known to give up when a POST gets 429, whatever that says.
+	lastGitToRepeatNoPost = []int{2, 56}
+)
 
 var gitVersion = regexp.MustCompile(`^git/(\d{1,4})\.(\d{1,4})\b`)
 
@@ -22,11 +26,21 @@ func refusesInBody(r *http.Request, status int) bool {
 }
 
 func repeatsPosts(r *http.Request) bool {
+	return slices.Compare(versionOfGit(r), lastGitToRepeatNoPost) > 0
+}
+
+func isGitBetween(r *http.Request, first, last []int) bool {
+	v := versionOfGit(r)
+	return v != nil && slices.Compare(v, first) >= 0 && slices.Compare(v, last) <= 0
+}
+
+// versionOfGit returns nil for any other client.
+func versionOfGit(r *http.Request) []int {
 	parts := gitVersion.FindStringSubmatch(r.UserAgent())
 	if parts == nil || otherClients.MatchString(r.UserAgent()) {
-		return false
+		return nil
 	}
 	major, _ := strconv.Atoi(parts[1]) // Four digits fit.
 	minor, _ := strconv.Atoi(parts[2])
-	return slices.Compare([]int{major, minor}, lastGitToRepeatNoPost) > 0
+	return []int{major, minor}
 }

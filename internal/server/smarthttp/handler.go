@@ -172,6 +172,7 @@ func (x *exchange) serve() error {
 	}
 	asked := reply.RequestOf(x.r)
 	asked.MayDelete = x.service == receivePack
+	asked.AwaitsRate = x.service == uploadPack && !x.listing && isGitBetween(x.r, firstGitToRepeat, lastGitToRepeatNoPost)
 	asked.Creates = x.service == receivePack && !x.listing && x.listedNoLog()
 	if x.r.ContentLength == int64(len(pktline.Flush)) {
 		// Git tries its token with an empty request before a long one. That names no ref, so it needs no read.
@@ -200,6 +201,7 @@ func (x *exchange) fail(err error) {
 		panic(http.ErrAbortHandler)
 	case x.Kind() == "fetch" && refusesInBody(x.r, status):
 		x.w.sendError(message)
+	case status == http.StatusUnauthorized && x.sealer().refuseAtSeal(message):
 	default:
 		if status == http.StatusUnauthorized {
 			x.w.Header().Set("WWW-Authenticate", `Basic realm="Kedge"`)

@@ -84,6 +84,7 @@ func (x *exchange) push(body io.Reader, report *report) (*commands, error) {
 	if err := cmp.Or(err, badOption); err != nil {
 		return c, x.caller.RefusePush(x.ctx, push.Request{Updates: c.updates, Identity: identity}, err)
 	}
+	x.caller.AwaitRate(x.ctx, c.updates)
 	if !x.origin.IsListed() {
 		if err := x.Gate.CheckUnread(x.ctx); err != nil {
 			return c, err
