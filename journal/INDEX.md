@@ -205,10 +205,8 @@
 
 #### Wrong answer
 
-1. [After a move, the ninth squash of one author and second can land again](bugs/open/moved-repository-forgets-the-ninth-squash.md)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
 1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
-1. [A waiting revert lands though a part of its change came back, or is dropped early](bugs/open/waiting-revert-is-judged-otherwise-than-documented.md)
 
 #### Security
 
@@ -540,6 +538,7 @@
 1. [`git push --mirror` lands a new ref `refs/for/main`](bugs/fixed/mirror-push-of-a-new-ref-lands.md) (the contract)
 1. [A mirror took another folder than Git, itself, or patterns that match nothing](bugs/fixed/mirror-takes-wrong-arguments.md)
 1. [A mistyped collection on the backup ended the copying](bugs/fixed/mistyped-gc-ends-the-backup.md)
+1. [After a move, the ninth squash of one author and second could land again](bugs/fixed/moved-repository-forgets-the-ninth-squash.md)
 1. [After a move, a source that had merged a landed change brought it back](bugs/fixed/moved-repository-relands-a-merged-in-change.md)
 1. [After a move, a source with one more commit brought a reverted change back](bugs/fixed/moved-repository-relands-a-reverted-change.md)
 1. [A state's needs left out the tables of an erased fork](bugs/fixed/needs-omit-an-erased-forks-tables.md)
@@ -661,6 +660,7 @@
 1. [A view in a URL lost its last slash, and showed other agents' branches](bugs/fixed/view-loses-its-slash.md)
 1. [A landing on a branch whose name is not UTF-8 could not be named](bugs/fixed/wait-on-a-branch-not-in-utf8-is-unnamed.md)
 1. [A landing that had waited was dated before its parents](bugs/fixed/waiting-landing-is-backdated.md)
+1. [A waiting revert landed though a part of its change had come back, or was dropped early](bugs/fixed/waiting-revert-is-judged-otherwise-than-documented.md)
 1. [A revert with nothing to undo waited for ever](bugs/fixed/waiting-revert-of-nothing.md)
 1. [A warm server took a record that the index still had for lost](bugs/fixed/warm-server-and-a-record-in-the-index.md)
 
@@ -1091,6 +1091,7 @@
 1. [One restart cost a whole sweep](bugs/fixed/restart-costs-a-sweep.md)
 1. [After a restart, a server did not serve its part of a lost pack](bugs/fixed/restart-ends-a-partly-cached-pack.md)
 1. [After a restart, a server did not serve its copy of a lost pack](bugs/fixed/restart-stops-serving-a-lost-pack.md)
+1. [While servers kept restarting, a queue stayed behind a change whose fork could not be read](bugs/fixed/restarts-keep-a-queue-behind-an-unreadable-fork.md)
 1. [A restore of one branch dropped the landings that waited for another](bugs/fixed/restore-drops-every-pushed-wait.md)
 1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)

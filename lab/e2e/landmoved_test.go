@@ -227,27 +227,27 @@ func TestSourceThatMergedALandedChangeIsRefusedWhereNoRecordIs(t *testing.T) {
 
 func TestNinthCopyOfOneAuthorAndSecondIsKnownWhereNoRecordIs(t *testing.T) {
 	c := start(t, config{})
-	remote, moved := c.Servers[0].Remote("acme/web"), c.Servers[0].Remote("acme/moved")
-	r := seed(t, c, remote, files{"f": "1"})
-	r.Git("branch", "base")
-	for n := range 9 {
-		name := fmt.Sprint("task", n)
-		r.Git("checkout", "-q", "-b", name, "base")
-		r.Commit(files{name: "1"})
-		r.Git("commit", "-q", "--amend", "--no-edit", "--date=2020-01-01T00:00:00Z")
-		land(t, r, remote, "strategy=squash", "message=Do "+name)
+	for i, options := range [][]string{{"strategy=squash", "message=Mine"}, {"strategy=squash"}, {"strategy=rebase"}} {
+		remote, moved := c.Servers[0].Remote(fmt.Sprint("acme/web", i)), c.Servers[0].Remote(fmt.Sprint("acme/moved", i))
+		r := seed(t, c, remote, files{"f": "1"})
+		r.Git("branch", "base")
+		r.Commit(files{"ahead": "1"})
+		r.Git("push", remote, "main")
+		var results []string
+		for n := range 9 {
+			name := fmt.Sprint("task", n)
+			r.Git("checkout", "-q", "-b", name, "base")
+			r.Commit(files{name: "1"})
+			r.Git("commit", "-q", "--amend", "-m", "wip", "--date=2020-01-01T00:00:00Z")
+			results = append(results, land(t, r, remote, options...))
+		}
+		r.Git("checkout", "-q", "main")
+		r.Git("pull", "-q", "--ff-only", remote, "main")
+		r.Git("revert", "--no-edit", "base..main")
+		r.Git("push", moved, "main")
+		for _, n := range []int{8, 1, 0} {
+			r.Git("checkout", "-q", fmt.Sprint("task", n))
+			landAgain(t, r, moved, results[n], options...)
+		}
 	}
-	r.Git("checkout", "-q", "main")
-	r.Git("pull", "-q", "--ff-only", remote, "main")
-	r.Git("revert", "--no-edit", "base..main")
-	r.Git("push", moved, "main")
-	repeat := func(source string) string {
-		r.Git("checkout", "-q", source)
-		return pushToLand(r, moved, "strategy=squash")
-	}
-	if said := repeat("task1"); saysLanded.MatchString(said) {
-		t.Errorf("the eighth has landed again: %s", said)
-	}
-	said := repeat("task0")
-	knownbug.ShowsIf(t, "moved-repository-forgets-the-ninth-squash", saysLanded.MatchString(said), said)
 }

@@ -12,9 +12,9 @@ import (
 	"kedge.dev/kedge/internal/log/wal"
 )
 
-// No row tells of a landing that came by an export or a mirror, or from below format 9. But its commits show it: each has the
-// committer that a server gives, and its source's author to the second, or else a mark. Such a commit is taken for a copy only if
-// its tree has the source's changes. So nobody can forge one but by landing the change.
+// No row tells of a landing that came by an export or a mirror, or from below format 9. But its commits show it: each has a mark.
+// One that an earlier release made has only a server's committer, and its source's author to the second. Such a commit is taken
+// for a copy only if its tree has the source's changes. So nobody can forge one but by landing the change.
 
 const (
 	// maxCopies bounds the commits that a line remembers under one likeness.

@@ -11,7 +11,7 @@ import (
 	"kedge.dev/kedge/internal/git"
 )
 
-// A copy whose author and committer would not lead to all that it stands for has a header, with a mark for each of those commits.
+// A copy has a header, with a mark for each commit that it stands for. Its author would not do, since many changes may share one.
 // So the record goes wherever Git takes the copy. Anyone can write that header, so it only says where to look. See copies.go.
 
 const (

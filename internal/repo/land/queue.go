@@ -232,12 +232,36 @@ func (k *step) resumeAndNote(waits []wal.Wait) []turn {
 // landOrRelease gives up the candidate of a member that keeps others from landing.
 func (k *step) landOrRelease(members wal.Members) error {
 	err := k.land(members)
-	i := slices.IndexFunc(members, k.troubles.holdsUp)
-	if err == nil || i < 0 || k.snapshot.Gate.WaitCounts.All == 1 || k.target.Format() < wal.Format10 {
+	if err == nil || k.snapshot.Gate.WaitCounts.All == 1 || k.target.Format() < wal.Format10 {
 		return err
 	}
-	k.QueueStep, k.grants = wal.QueueStep{Released: members[i].Position}, nil
+	// A member could have landed since its own candidate or any later one passed.
+	released, passed := wal.Position(0), time.Now()
+	for _, c := range slices.Backward(k.queue.Chain[:k.queue.Next().Land]) {
+		if at, isKnown := k.passedAt(c); isKnown && at.Before(passed) {
+			passed = at
+		}
+		if i := slices.IndexFunc(c.Members, func(m wal.Member) bool { return k.troubles.holdsUp(m, passed) }); i >= 0 {
+			released = c.Members[i].Position
+		}
+	}
+	if released == 0 {
+		return err
+	}
+	k.QueueStep, k.grants = wal.QueueStep{Released: released}, nil
 	return nil
+}
+
+// passedAt returns the time of the last report on a candidate that has passed.
+func (k *step) passedAt(c wal.Candidate) (_ time.Time, isKnown bool) {
+	var last int64
+	for report, err := range k.snapshot.Checks().Of(c.Members.Commit()) {
+		if err != nil || c.State != wal.CheckSuccess {
+			return time.Time{}, false
+		}
+		last = max(last, report.UnixMillis)
+	}
+	return time.UnixMilli(last), last != 0
 }
 
 // land moves the branch to the last of some members, unless some may no longer land. It then only drops those.

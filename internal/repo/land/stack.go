@@ -304,7 +304,7 @@ func (k *stack) make(d *draft, o *order) (_ outcome, err error) {
 	case o.Strategy == Rebase:
 		result, err := k.rebase(d, o.Change, p.own)
 		if err == nil && result.noChange == nil && o.isRevert(p) {
-			err = k.checkNotStale(d, o, p.own[0])
+			err = k.checkNotStale(d, o, p.own[0], result.tip.Tree)
 		}
 		return result, err
 	}
@@ -329,11 +329,7 @@ func (k *stack) mergeOrSquash(d *draft, o *order, p parting) (result outcome, _ 
 		if next.Tree == k.tip.Tree {
 			return k.unchanged(git.ID{}), k.checkUndoesNoWait(o.commits(p))
 		}
-		// Its likeness leads only to the last commit, and only with that one's author and a server's committer.
-		_, email, _ := o.Committer.Split()
-		if commits := o.commits(p); len(commits) > 1 || o.Author != nil || len(email) > 0 || bytes.Equal(source.Author, o.Committer) {
-			next.marks = marksOf(commits)
-		}
+		next.marks = marksOf(o.commits(p))
 		result.tip, err = squash(d, next, p.own)
 		result.made = []wal.Successor{k.squashedInto(result.tip.id, o.commits(p))}
 		return result, err
@@ -392,9 +388,7 @@ func (k *stack) rebase(d *draft, c Change, own []commitAt) (outcome, error) {
 	// taken is the commits that the next copy stands for, and last is those of the latest. The newest is first.
 	var taken, last []git.ID
 	addCopy := func(next commitAt, of []git.ID) (err error) {
-		if len(of) > 1 || likenessesOf(next.Commit) == nil {
-			next.marks = marksOf(of)
-		}
+		next.marks = marksOf(of)
 		result.tip, err = d.addCommit(next)
 		result.made = append(result.made, wal.Successor{Commit: result.tip.id, Of: append(slices.Clip(of), result.tip.id)})
 		return err

@@ -8,18 +8,19 @@ import (
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/diff"
 	"kedge.dev/kedge/internal/git/merge"
 )
 
-// A revert is stale if its change has been taken out since it was made, and brought back. The log ends a revert only for
-// another of the very same commits, and not for one that Git has made. So a revert lands only if it would have merged
-// cleanly, and changed something, at each commit between its parent and the tip, by whichever parents.
+// A revert is stale if any part of its change has been taken out since it was made, and brought back. The log ends a revert only
+// for another of the very same commits, and not for one that Git has made. So a revert lands only if each commit between its parent
+// and the tip, by whichever parents, had all that it now takes out.
 //
-// A merge at each would cost too much. One merge gives some traces of the change, and the next is needed only for a commit
-// that has none of them. If even that costs too much, the revert is refused: asked for again, it has less to look at.
+// A merge at each would cost too much. A commit in which the change's trace is found has all of it. Any other is merged, which
+// gives the trace of what it has. If even that costs too much, the revert is refused: asked for again, it has less to look at.
 
-// maxTraces bounds those that a revert remembers.
-const maxTraces = 32
+// maxTraces bounds those that a revert remembers. Branches that run side by side may each need their own.
+const maxTraces = 8
 
 // isRevert goes by the option, which a revert has at every format level.
 func (o *order) isRevert(p parting) bool {
@@ -32,13 +33,27 @@ type inspection struct {
 	// follows has those that need no further look, and says whether each has the revert's parent in its history.
 	follows map[git.ID]bool
 	// traces has the likeliest first.
-	traces []trace
+	traces []*trace
+	// merged has the commits that may lack a part of the change.
+	merged []mergedCommit
 }
 
-// checkNotStale is for a revert that would change the branch.
-func (k *stack) checkNotStale(d *draft, o *order, revert commitAt) error {
-	s := &scan{draft: newDraft(k.ctx, d.hash, d.all, nil, k.added)}
+// A mergedCommit has its tree before and after the revert.
+type mergedCommit struct {
+	id     git.ID
+	revert treeChange
+}
+
+// checkNotStale is for a revert that would give the branch another tree.
+func (k *stack) checkNotStale(d *draft, o *order, revert commitAt, tree git.ID) error {
+	s := &scan{draft: newDraft(k.ctx, d.hash, d.all, nil, k.added), differ: diff.New(k.ctx)}
 	err := s.inspect(&o.inspected, revert, k.tip.id)
+	if err == nil {
+		err = s.checkNoneCameBack(o.inspected.merged, treeChange{k.tip.Tree, tree})
+	}
+	if len(o.inspected.merged) > 0 { // What they show depends on the tip, and on this scan's objects.
+		o.inspected = inspection{}
+	}
 	if errors.Is(err, errTooLarge) || errors.Is(err, merge.ErrTooLarge) {
 		return unlandable("since this revert was asked for, too much has changed to tell whether the change has been taken out and brought back; " +
 			"ask again if you still mean it")
@@ -51,7 +66,7 @@ func (s *scan) inspect(v *inspection, revert commitAt, tip git.ID) error {
 	from, errFrom := s.commit(revert.Parents[0])
 	floor, _, err := s.all.Find(from.id)
 	if err = cmp.Or(errFrom, err); err == nil && v.follows == nil {
-		v.traces, err = s.tracesOf(nil, treeChange{from.Tree, revert.Tree}, nil)
+		v.traces = []*trace{traceOf(treeChange{from.Tree, revert.Tree})}
 		v.follows = map[git.ID]bool{from.id: true}
 	}
 	type visit struct {
@@ -89,21 +104,39 @@ func (s *scan) inspect(v *inspection, revert commitAt, tip git.ID) error {
 }
 
 func (s *scan) checkHasChange(v *inspection, commit, tree git.ID, revert treeChange) error {
-	for i := range v.traces {
-		if found, err := s.finds(&v.traces[i], tree); found || err != nil {
-			v.traces[0], v.traces[i] = v.traces[i], v.traces[0]
+	for i, t := range v.traces {
+		if found, err := s.finds(t, t, entry{git.ModeTree, tree}); found || err != nil {
+			v.traces[0], v.traces[i] = t, v.traces[0]
 			return err
 		}
 	}
 	reverted, err := s.merge(revert[0], tree, revert[1])
 	if _, conflicts := errors.AsType[*merge.Conflict](err); conflicts || (err == nil && reverted == tree) {
-		return unlandable("since this revert was asked for, %s has taken the change out or altered it, and it has been brought back; "+
-			"ask again if you still mean it", commit)
+		return errCameBack(commit)
 	} else if err != nil {
 		return err
 	}
-	traces, err := s.tracesOf(nil, treeChange{tree, reverted}, nil)
-	traces = append(traces, v.traces...)
-	v.traces = traces[:min(len(traces), maxTraces)]
-	return err
+	v.merged = append(v.merged, mergedCommit{commit, treeChange{tree, reverted}})
+	v.traces = slices.Insert(v.traces[:min(len(v.traces), maxTraces-1)], 0, traceOf(treeChange{tree, reverted}))
+	return nil
+}
+
+// checkNoneCameBack reverts the change at each of some commits, and adds all that the branch has gained since. That must give
+// what the revert gives at the tip. A part that has come back would be left over.
+func (s *scan) checkNoneCameBack(commits []mergedCommit, atTip treeChange) error {
+	s.usedBytes = 0 // These merges are as large as the first ones.
+	for _, c := range commits {
+		tree, err := s.merge(c.revert[0], atTip[0], c.revert[1])
+		if _, conflicts := errors.AsType[*merge.Conflict](err); conflicts || (err == nil && tree != atTip[1]) {
+			return errCameBack(c.id)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func errCameBack(commit git.ID) error {
+	return unlandable("since this revert was asked for, %s has taken out or altered the change or a part of it, and that has been brought back; "+
+		"ask again if you still mean it", commit)
 }

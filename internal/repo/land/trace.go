@@ -1,12 +1,13 @@
 package land
 
 import (
-	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/diff"
 )
 
 const (
@@ -15,26 +16,37 @@ const (
 	scanObjectBytes = 8 << 10
 	// A folder or a commit takes parsingFactor times as long as a file of its size.
 	parsingFactor = 4
-	// maxTracedFiles bounds the traces that one merge gives.
-	maxTracedFiles = 8
-	// An excerpt has from minContextLines to maxContextLines on each side of a changed line.
-	minContextLines, maxContextLines = 3, 48
-	maxExcerptBytes                  = 64 << 10
+	// maxRenameSearch bounds the files and folders among which a renamed file's other name is looked for.
+	maxRenameSearch = 4096
 )
 
-// A scan reads many objects, and keeps none. Its merges have a draft's bounds.
+// A scan reads many objects, and keeps none. Its merges and its traces have a draft's bounds.
 type scan struct {
 	*draft
 	scannedBytes int64
+	// differ serves all its excerpts, which so have one bound.
+	differ *diff.Differ
 }
 
-// A trace is a file that a revert would change. A tree that has it has not had all the change taken out.
+// A trace is a folder or a file that a revert would change. A version in which it is found has all of the change.
+// It is opened only once a version differs, so most of a large change is never read.
 type trace struct {
-	path []string
-	// entries has the folders on the path, and the file, as they were last found. One that was absent is zero.
-	entries []entry
-	// excerpt, unless nil, is some of the file's lines that the revert would not leave. Any version with them will do.
-	excerpt []byte
+	name string
+	// These are its versions with the change, without it, and where it was last found. One that is absent is zero.
+	with, without, last entry
+	isOpen              bool
+	// An open folder has children, and an open file has excerpts. If those are nil, only a merge can tell.
+	children map[string]*trace
+	excerpts []excerpt
+}
+
+func traceOf(revert treeChange) *trace {
+	with := entry{git.ModeTree, revert[0]}
+	return &trace{with: with, without: entry{git.ModeTree, revert[1]}, last: with}
+}
+
+func (t *trace) isFolder() bool {
+	return !cmp.Or(t.with, t.without).as(git.TypeTree).IsZero()
 }
 
 type entry struct {
@@ -67,14 +79,19 @@ func (s *scan) read(id git.ID) ([]byte, error) {
 		return nil, err
 	}
 	body, err := s.all.Body(o)
-	s.scannedBytes += scanObjectBytes + int64(len(body))
+	work := len(body)
 	if o.Type != git.TypeBlob {
-		s.scannedBytes += (parsingFactor - 1) * int64(len(body))
+		work *= parsingFactor
 	}
+	return body, cmp.Or(err, s.spend(scanObjectBytes+work))
+}
+
+func (s *scan) spend(bytes int) error {
+	s.scannedBytes += int64(bytes)
 	if s.scannedBytes > maxScanBytes {
-		return nil, errTooLarge
+		return errTooLarge
 	}
-	return body, err
+	return nil
 }
 
 func (s *scan) links(commit git.ID) (tree git.ID, parents []git.ID, _ error) {
@@ -86,96 +103,111 @@ func (s *scan) links(commit git.ID) (tree git.ID, parents []git.ID, _ error) {
 	return c.Tree, c.Parents, err
 }
 
-// tracesOf appends those of a revert's change of a folder, which is at the end of a trace.
-func (s *scan) tracesOf(traces []trace, revert treeChange, folder *trace) ([]trace, error) {
-	before, errBefore := s.read(revert[0])
-	after, err := s.read(revert[1])
-	if err := cmp.Or(errBefore, err); err != nil {
-		return nil, err
+// finds reports whether a version has a trace, which is under a root.
+func (s *scan) finds(root, t *trace, version entry) (found bool, err error) {
+	switch {
+	case version == t.last:
+		return true, nil
+	case t.isFolder() && (version == entry{} || version.mode == git.ModeTree):
+		found, err = s.findsInFolder(root, t, version.id)
+	case t.with.as(git.TypeBlob).IsZero() || version.as(git.TypeBlob).IsZero():
+	case version.mode == t.with.mode || t.with.mode == t.without.mode:
+		found, err = s.findsInFile(root, t, version.id)
 	}
-	folder = cmp.Or(folder, new(trace))
-	err = git.CompareTrees(s.hash, before, after, func(old, new git.TreeEntry) (err error) {
-		if len(traces) >= maxTracedFiles {
-			return nil
-		}
-		with, without := entryOf(old), entryOf(new)
-		t := trace{
-			path:    append(slices.Clip(folder.path), cmp.Or(string(old.Name), string(new.Name))),
-			entries: slices.Concat(folder.entries, []entry{with}),
-		}
-		if inside := (treeChange{with.as(git.TypeTree), without.as(git.TypeTree)}); inside != (treeChange{}) {
-			traces, err = s.tracesOf(traces, inside, &t)
-			return err
-		}
-		t.excerpt, err = s.excerptOf(with.as(git.TypeBlob), without.as(git.TypeBlob))
-		traces = append(traces, t)
-		return err
-	})
-	return traces, err
+	if found {
+		t.last = version
+	}
+	return found, err
 }
 
-// excerptOf returns the lines of a file around its first difference from another, or nil if the other has those too.
-func (s *scan) excerptOf(file, other git.ID) ([]byte, error) {
-	for _, id := range []git.ID{file, other} {
-		if id.IsZero() {
-			return nil, nil
-		} else if size, err := s.Size(id); err != nil || size > maxDraftBytes/4 { // No draft could merge it.
-			return nil, err
-		}
-	}
-	with, errWith := s.read(file)
-	without, err := s.read(other)
-	if err := cmp.Or(errWith, err); err != nil {
-		return nil, err
-	}
-	start := 0
-	for start < min(len(with), len(without)) && with[start] == without[start] {
-		start++
-	}
-	end := start
-	for lines := 0; lines <= maxContextLines && end-start <= maxExcerptBytes; lines++ {
-		start = max(0, bytes.LastIndexByte(with[:start], '\n'))
-		line, _, _ := bytes.Cut(with[end:], []byte("\n"))
-		end = min(len(with), end+len(line)+1)
-		if lines >= minContextLines && end-start <= maxExcerptBytes && !bytes.Contains(without, with[start:end]) {
-			return bytes.Clone(with[start:end]), nil
-		}
-	}
-	return nil, nil
-}
-
-// finds reports whether a tree has a trace, and if so remembers how.
-func (s *scan) finds(t *trace, tree git.ID) (bool, error) {
-	var found []entry
-	for depth, name := range t.path {
-		e, err := s.child(tree, name)
-		if err != nil {
-			return false, err
-		}
-		if found = append(found, e); e == t.entries[depth] {
-			copy(t.entries, found)
-			return true, nil
-		}
-		tree = e.as(git.TypeTree)
-	}
-	if t.excerpt == nil {
-		return false, nil
-	}
-	content, err := s.read(found[len(found)-1].as(git.TypeBlob))
-	if err != nil || !bytes.Contains(content, t.excerpt) {
+func (s *scan) findsInFolder(root, t *trace, tree git.ID) (bool, error) {
+	if err := s.openFolder(t); err != nil {
 		return false, err
 	}
-	t.entries = found
+	body, err := s.read(tree)
+	if err := cmp.Or(err, s.spend(len(t.children)*git.MaxIDBytes*parsingFactor)); err != nil {
+		return false, err
+	}
+	versions := make(map[*trace]entry, len(t.children))
+	it := git.IterTree(s.hash, body)
+	for len(versions) < len(t.children) && it.Next() {
+		if child := t.children[string(it.Entry.Name)]; child != nil {
+			versions[child] = entryOf(it.Entry)
+		}
+	}
+	if err := it.Err(); err != nil {
+		return false, err
+	}
+	for _, child := range t.children {
+		if found, err := s.finds(root, child, versions[child]); !found {
+			return false, err
+		}
+	}
 	return true, nil
 }
 
-func (s *scan) child(tree git.ID, name string) (entry, error) {
-	body, err := s.read(tree)
-	it := git.IterTree(s.hash, body)
-	for err == nil && it.Next() {
-		if string(it.Entry.Name) == name {
-			return entryOf(it.Entry), nil
+func (s *scan) openFolder(t *trace) error {
+	if t.isOpen {
+		return nil
+	}
+	with, errWith := s.read(t.with.as(git.TypeTree))
+	without, err := s.read(t.without.as(git.TypeTree))
+	if err := cmp.Or(errWith, err); err != nil {
+		return err
+	}
+	t.children = map[string]*trace{}
+	err = git.CompareTrees(s.hash, with, without, func(with, without git.TreeEntry) error {
+		name := cmp.Or(string(with.Name), string(without.Name))
+		child := cmp.Or(t.children[name], &trace{name: name}) // A file that becomes a folder is seen twice.
+		child.with, child.without = cmp.Or(child.with, entryOf(with)), cmp.Or(child.without, entryOf(without))
+		child.last, t.children[name] = child.with, child
+		return s.use(int64(len(name)))
+	})
+	t.isOpen = err == nil
+	return err
+}
+
+func (s *scan) findsInFile(root, t *trace, blob git.ID) (_ bool, err error) {
+	if !t.isOpen {
+		without := t.without.as(git.TypeBlob)
+		if without.IsZero() {
+			without, err = s.beforeRename(root, t.name)
+		}
+		if err == nil && !without.IsZero() {
+			t.excerpts, err = s.excerptsOf(t.with.id, without)
+		}
+		t.isOpen = err == nil
+	}
+	if len(t.excerpts) == 0 || err != nil {
+		return t.excerpts != nil && err == nil, err
+	}
+	content, err := s.read(blob)
+	return err == nil && hasExcerpts(content, t.excerpts), err
+}
+
+// beforeRename guesses what a file that the change has added was before: the one that it removed, or one of the same name.
+// A wrong guess makes all the file's lines count as changed, as none does.
+func (s *scan) beforeRename(root *trace, name string) (git.ID, error) {
+	var removed []git.ID
+	next := []*trace{root}
+	for i := 0; i < len(next); i++ {
+		switch t := next[i]; {
+		case t.isFolder() && !t.without.id.IsZero() && len(next) < maxRenameSearch:
+			if err := s.openFolder(t); err != nil {
+				return git.ID{}, err
+			}
+			for _, name := range slices.Sorted(maps.Keys(t.children)) {
+				next = append(next, t.children[name])
+			}
+		case t.with != entry{} || t.without.as(git.TypeBlob).IsZero():
+		case t.name == name:
+			return t.without.id, nil
+		default:
+			removed = append(removed, t.without.id)
 		}
 	}
-	return entry{}, cmp.Or(err, it.Err())
+	if err := s.spend(len(next) * scanObjectBytes / 8); err != nil || len(removed) != 1 {
+		return git.ID{}, err
+	}
+	return removed[0], nil
 }

@@ -15,7 +15,7 @@ import (
 //
 //   - It takes no place among the changes that a step tries. Each step tries a few such first, for a short time.
 //   - After a slow failure, none of the repository's landings that have failed slowly is tried for as long again, or longer.
-//   - If it keeps a candidate from landing, that is given up.
+//   - If it keeps a candidate from landing, that is given up. The log says for how long, since servers may each live for less.
 //
 // None of this decides what lands, so a server may forget it.
 
@@ -113,9 +113,10 @@ func (t *troubles) isResting(w wal.Wait) bool {
 	return t.of[w.Position].wasSlow && time.Now().Before(t.restUntil)
 }
 
-// holdsUp reports whether a member has failed for too long.
-func (t *troubles) holdsUp(m wal.Member) bool {
+// holdsUp reports whether a member is failing, and has kept a candidate that could land waiting for too long.
+func (t *troubles) holdsUp(m wal.Member, passed time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.of[m.Position].last.Sub(t.of[m.Position].first) >= maxHoldUp
+	known, hasFailed := t.of[m.Position]
+	return hasFailed && max(known.last.Sub(known.first), known.last.Sub(passed)) >= maxHoldUp
 }

@@ -156,6 +156,36 @@ func TestOthersPassALandingThatKeepsFailingAndItIsNotDropped(t *testing.T) {
 	}
 }
 
+func TestOthersPassAFailingMemberThoughNoServerLivesLong(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		var isFaulty atomic.Bool
+		w.lander.Ended = func(_ context.Context, g *auth.Grant, _ []auth.Signer, _ time.Time) (string, error) {
+			if g.Subject == "bad" && isFaulty.Load() {
+				return "", errors.New("a fault")
+			}
+			return "", nil
+		}
+		w.moveTo(w.keep(files{"root": "root", "ahead": "1"}, w.root))
+		w.requireChecks(true)
+		bad := w.awaitFile("bad", "bad")
+		w.landReady()
+		isFaulty.Store(true)
+		good := w.awaitFile("good", "good")
+		for i := 1; i <= 20; i++ {
+			defer time.AfterFunc(time.Duration(i)*maxHoldUp/4, w.lander.troubled.Purge).Stop() // So does a restart.
+		}
+		if took := w.runUntilEnd(good); !w.hasLanded(good) || took < maxHoldUp || took > 2*maxHoldUp {
+			t.Errorf("after %v the other change has landed: %v; want it soon after %v", took, w.hasLanded(good), maxHoldUp)
+		}
+		isFaulty.Store(false)
+		w.runUntilEnd(bad)
+		if !w.hasLanded(bad) {
+			t.Error("the change has not landed after its fault")
+		}
+	})
+}
+
 func TestOnlyAChangeThatLeavesACandidateIsAWithdrawal(t *testing.T) {
 	t.Parallel()
 	for reason, isWithdrawal := range map[string]bool{"the token was revoked": true, wal.FailedMerged + "1234: ci": false, "conflict": false} {

@@ -12,7 +12,6 @@ import (
 
 	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/cost"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/compose"
 	"kedge.dev/kedge/internal/git/hashtest"
@@ -131,37 +130,6 @@ func TestRevertIsRefusedOnlyIfItsChangeHasGoneAndComeBack(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRevertIsRefusedIfOneOfItsFilesHasGoneAndComeBack(t *testing.T) {
-	t.Parallel()
-	var err error
-	inWorld(t, func(w *world) {
-		without, with := files{"table": table()}, files{"table": table(5), "note": "1"}
-		from := w.keep(with, w.keep(without, w.root))
-		tip := w.keep(with, w.keep(files{"table": table(), "note": "1"}, from))
-		_, err = w.tryOn(tip, w.keep(without, from), revertOption+from.String())
-	})
-	if err != nil && !strings.Contains(err.Error(), "has been brought back") {
-		t.Fatal(err)
-	}
-	knownbug.ShowsIf(t, "waiting-revert-is-judged-otherwise-than-documented", err == nil, "the revert would land")
-}
-
-func TestRevertOfALargeFilesLastLineOutlastsSomeCommits(t *testing.T) {
-	t.Parallel()
-	var err error
-	inWorld(t, func(w *world) {
-		rest := strings.Repeat("x", 1<<20) + "\n"
-		without := files{"table": table() + rest + "last\n"}
-		from := w.keep(files{"table": table() + rest}, w.keep(without, w.root))
-		tip := from
-		for row := range 30 {
-			tip = w.keep(files{"table": table(row) + rest}, tip)
-		}
-		_, err = w.tryOn(tip, w.keep(without, from), revertOption+from.String())
-	})
-	knownbug.ShowsAs(t, "waiting-revert-is-judged-otherwise-than-documented", err, "too much has changed")
 }
 
 func TestCommitsOfARebaseShareOneBudget(t *testing.T) {
