@@ -13,7 +13,7 @@ import (
 
 const (
 	pruneAdvice = "add -o delete-refs, or push to URL/only/refs"
-	pruneWindow = 20 * time.Second
+	pruneWindow = 10 * time.Minute
 )
 
 // withIdleRefs starts a server whose clock is a window ahead of the one that has made the refs idle/N and the tags vN of acme/web.
