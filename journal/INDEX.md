@@ -662,6 +662,7 @@
 1. [A landing that had waited was dated before its parents](bugs/fixed/waiting-landing-is-backdated.md)
 1. [A waiting revert landed though a part of its change had come back, or was dropped early](bugs/fixed/waiting-revert-is-judged-otherwise-than-documented.md)
 1. [A revert with nothing to undo waited for ever](bugs/fixed/waiting-revert-of-nothing.md)
+1. [A squash that waited let a later landing point to an LFS object that was not there](bugs/fixed/waiting-squash-stores-unchecked-pointers.md)
 1. [A warm server took a record that the index still had for lost](bugs/fixed/warm-server-and-a-record-in-the-index.md)
 
 #### Security

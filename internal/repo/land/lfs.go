@@ -11,11 +11,15 @@ import (
 	"kedge.dev/kedge/internal/repo/push"
 )
 
+func (r *Request) lfsTerms() push.LFSTerms {
+	return push.LFSTerms{Options: r.Options, Administers: r.Grant.Access >= auth.Admin && r.Grant.CoversAllRefs(), FromAnother: r.From != nil}
+}
+
 // requireLFS refuses a landing, which is alone on the stack, if it needs an LFS object that the target lacks. It goes by
 // the result of the merge, whose .gitattributes may be the branch's.
 func (k *stack) requireLFS(ctx context.Context, t push.Target, r Request) error {
-	a := push.Addition{Actor: r.Grant.Subject, Origins: []git.ID{r.Source}, FromAnother: r.From != nil}
-	a.Administers = r.Grant.Access >= auth.Admin && r.Grant.CoversAllRefs()
+	terms := r.lfsTerms()
+	a := push.Addition{Actor: r.Grant.Subject, Origins: []git.ID{r.Source}, Administers: terms.Administers, FromAnother: terms.FromAnother}
 	if err := describeAddition(&a, newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, k.added), k.objects, k.tip.id); err != nil {
 		return err
 	}

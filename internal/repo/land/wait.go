@@ -141,7 +141,7 @@ func keepSource(ctx context.Context, t Target, r Request, offer *push.Offer, pre
 	case git.CheckRefName(r.WaitingRef) != nil:
 		return 0, unlandable("the name of the branch is too long; push the change to a branch, and have that wait")
 	}
-	position, err := offer.Log(ctx, func(s *replica.Snapshot, logged *push.Request) error {
+	position, err := offer.Log(ctx, r.lfsTerms(), func(s *replica.Snapshot, logged *push.Request) error {
 		ref, _, err := s.Refs.Get(r.WaitingRef)
 		if err == nil {
 			logged.Updates = []wal.Update{{Name: r.WaitingRef, Old: ref.ID, New: r.Source, Forced: !ref.ID.IsZero() && ref.ID != r.Source}}
@@ -153,7 +153,7 @@ func keepSource(ctx context.Context, t Target, r Request, offer *push.Offer, pre
 	if refused, ok := errors.AsType[*push.Refusal](err); ok && refused.Verdict.Code != wal.Accepted {
 		err = &Refusal{Verdict: refused.Verdict, Reason: refused.Reason}
 	}
-	return position, err
+	return position, asUnlandable(err)
 }
 
 // checkRoomForCandidates refuses a landing that its branch's queue could never test.

@@ -88,7 +88,9 @@ func (o *Offer) Upload(ctx context.Context, use func(*Upload) (withdrawn bool)) 
 
 // Log makes the offer a push after all. Describe gives the request its updates, from a recent snapshot, before each attempt.
 // They may name only the offer's tip, and force nothing. Its errors are those of [Do].
-func (o *Offer) Log(ctx context.Context, describe func(*replica.Snapshot, *Request) error) (position wal.Position, err error) {
+//
+// It checks every LFS pointer, even one that a squash will leave out, since no later change looks at what is stored.
+func (o *Offer) Log(ctx context.Context, terms LFSTerms, describe func(*replica.Snapshot, *Request) error) (position wal.Position, err error) {
 	p := o.pusher
 	err = p.whileStale(ctx, func() error {
 		s, err := p.replica.Recent(ctx)
@@ -104,7 +106,10 @@ func (o *Offer) Log(ctx context.Context, describe func(*replica.Snapshot, *Reque
 		defer func() { p.Updates = nil }() // Only the objects are checked again.
 		p.Since = s.Position
 		if err = describe(s, &p.Request); err == nil {
-			position, err = p.log(ctx)
+			err = p.requireLFS(ctx, terms)
+		}
+		if err == nil {
+			position, err = p.log(ctx, terms)
 		}
 		return err
 	})

@@ -115,20 +115,20 @@ func Do(ctx context.Context, c Target, r Request) (position wal.Position, err er
 	}
 	defer p.close()
 	err = p.whileStale(ctx, func() (err error) {
-		if p.Stack == nil && p.Queue == nil { // Each landing has confirmed its own. Before a later attempt, a collection may have withheld some.
-			by := Addition{Actor: p.Actor, Administers: p.Rights == wal.MayChangeDefault}
-			if err := by.confirmReceivedLFS(ctx, c, p.snapshot, p.Since, p.result); err != nil {
-				return err
-			}
-		}
-		position, err = p.log(ctx)
+		position, err = p.log(ctx, p.lfsTerms())
 		return err
 	})
 	return position, err
 }
 
 // log takes the second and third steps, once.
-func (p *pusher) log(ctx context.Context) (wal.Position, error) {
+func (p *pusher) log(ctx context.Context, terms LFSTerms) (wal.Position, error) {
+	if p.Stack == nil && p.Queue == nil { // Each landing has confirmed its own. Before a later attempt, a collection may have withheld some.
+		by := Addition{Actor: p.Actor, Administers: terms.Administers}
+		if err := by.confirmReceivedLFS(ctx, p.replica, p.snapshot, p.Since, p.result); err != nil {
+			return 0, err
+		}
+	}
 	var stored *storedPack
 	e, err := p.draft(ctx)
 	if err == nil && len(p.result.Bytes()) > wal.MaxInlinePackBytes {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
@@ -95,4 +96,44 @@ func TestTheAdviceOfARefusedLandingWorks(t *testing.T) {
 	admin(t, c, "repo", "delete", "ann/web")
 	get(t, s, c.Token, "acme/web", "first", http.StatusOK)
 	get(t, s, c.Token, "acme/web", "second", http.StatusOK)
+}
+
+// Whatever a landing stores counts as checked for later ones, though it lands only a part.
+func TestALandingThatWaitsNeedsTheObjectsOfAllThatItStores(t *testing.T) {
+	t.Parallel()
+	for _, strategy := range []string{"merge", "rebase", "squash", "fast-forward"} {
+		t.Run(strategy, func(t *testing.T) {
+			t.Parallel()
+			c, work := forked(t)
+			s := c.Servers[0]
+			admin(t, c, "repo", "set", "acme/web", `protections=[{"pattern": "main", "required_checks": [{"name": "test"}]}]`)
+			work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs", "a.bin": pointerTo("passing")})
+			work.Commit(map[string]string{"a.bin": pointerTo("inherited")})
+			put(t, s, c.Token, "ann/web", "passing", http.StatusOK)
+			work.Git("push", "--no-verify", "origin", "main")
+			request := fmt.Sprintf(`{"source": "main", "source_repo": "ann/web", "target": "main", "strategy": %q, "wait_for_checks": true}`, strategy)
+			if status, body := s.Do("POST", "/api/v1/repos/acme/web/merges", c.Token, strings.NewReader(request)); status != 422 || !strings.Contains(body, oidOf("passing")) {
+				t.Fatalf("from the fork: %d %s", status, body)
+			}
+			push := []string{"push", "--no-verify", "-o", "wait", "-o", "strategy=" + strategy, s.Remote("acme/web"), "main:refs/for/main"}
+			work.Fails(oidOf("passing"), push...)
+			work.Git(append(push, "-o", "allow-missing-lfs")...)
+		})
+	}
+}
+
+func TestASquashThatWaitsShowsTheUploadsOfItsEarlierCommits(t *testing.T) {
+	t.Parallel()
+	c, work := forked(t)
+	s := c.Servers[0]
+	admin(t, c, "repo", "delete", "acme/web")
+	admin(t, c, "repo", "undelete", "acme/web")
+	admin(t, c, "repo", "set", "acme/web", `protections=[{"pattern": "main", "required_checks": [{"name": "test"}]}]`)
+	work.Commit(map[string]string{".gitattributes": "*.bin filter=lfs", "a.bin": pointerTo("passing")})
+	work.Commit(map[string]string{"a.bin": pointerTo("inherited")})
+	put(t, s, c.Token, "acme/web", "passing", http.StatusOK)
+	reader := c.Mint(auth.Grant{Subject: "reader", Access: auth.Read})
+	get(t, s, reader, "acme/web", "passing", http.StatusNotFound)
+	work.Git("push", "--no-verify", "-o", "wait", "-o", "strategy=squash", s.Remote("acme/web"), "main:refs/for/main")
+	get(t, s, reader, "acme/web", "passing", http.StatusOK)
 }
