@@ -228,9 +228,6 @@
 1. [A client that can be given no position has honest pushes refused](bugs/open/client-without-a-position-is-doubted.md) (partly fixed)
 1. [Servers with empty disks slow a large fleet](bugs/open/cold-servers-slow-the-fleet.md) (partly fixed)
 1. [A collection can take a commit that a push was just shown](bugs/open/collected-base-among-many-refs.md)
-1. [The console shows a commit of `main` as yet to land there](bugs/open/console-calls-a-landed-commit-pending.md)
-1. [Several pages of the console mislead](bugs/open/console-misleads.md)
-1. [On a phone, the console hides or clips parts of a page](bugs/open/console-on-a-phone.md)
 1. [A seal that is too costly is left out](bugs/open/costly-seal-is-skipped.md)
 1. [Three faults that cost time](bugs/open/costs-that-stay.md)
 1. [After a crash, no revocation is confirmed for an hour](bugs/open/crash-leaves-revocations-unconfirmed.md)
@@ -886,7 +883,10 @@
 1. [Several commands said nothing of a mistake, or gave advice that failed](bugs/fixed/commands-mislead.md)
 1. [A comparison of two repositories with different hashes said "try again shortly"](bugs/fixed/compare-across-hashes-asks-to-retry.md)
 1. [A change that conflicted, or failed a search, counted as a withdrawal](bugs/fixed/conflict-counts-as-a-withdrawal.md)
+1. [The console shows a commit of `main` as yet to land there](bugs/fixed/console-calls-a-landed-commit-pending.md)
 1. [The console hid things that a reviewer needs](bugs/fixed/console-hides-what-a-reviewer-needs.md)
+1. [Several pages of the console mislead](bugs/fixed/console-misleads.md)
+1. [On a phone, the console hides or clips parts of a page](bugs/fixed/console-on-a-phone.md)
 1. [A fetch sent again the files that a commit copied, however large they were](bugs/fixed/copied-files-sent-again.md)
 1. [A running copier stood still after a resume](bugs/fixed/copier-stands-still-after-a-resume.md)
 1. [The copier gave up on a brief SlowDown](bugs/fixed/copy-gives-up-when-throttled.md)

@@ -170,6 +170,21 @@ func (q Queue) CandidateOf(p Position) git.ID {
 	return git.ID{}
 }
 
+// FailureOf returns the failed commit for which a waiting landing is under suspicion, or zero.
+func (q Queue) FailureOf(p Position) git.ID {
+	for _, c := range q.Chain {
+		if c.State == CheckFailure && c.Members.has(p) {
+			return c.Members.Commit()
+		}
+	}
+	for _, suspects := range q.Searches {
+		if suspects.has(p) {
+			return suspects.Commit()
+		}
+	}
+	return git.ID{}
+}
+
 // CandidateRef returns the name of a candidate's ref.
 func CandidateRef(branch string, commit git.ID) string {
 	return candidateFolder(branch) + commit.String()

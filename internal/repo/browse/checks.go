@@ -68,7 +68,9 @@ type Wait struct {
 	Pending []string `json:"pending,omitempty"`
 	// Candidate is the merge queue's commit on whose checks it now depends. Events lack it too.
 	Candidate git.ID `json:"candidate,omitzero"`
-	New       git.ID `json:"new,omitzero"`
+	// Failed is a commit of the queue's that has it, and has failed. The fault may be another change's.
+	Failed git.ID `json:"-"`
+	New    git.ID `json:"new,omitzero"`
 	// Unchanged says that the target already had the change, and stayed at New.
 	Unchanged bool   `json:"unchanged,omitempty"`
 	Reason    string `json:"reason,omitempty"`
@@ -101,19 +103,28 @@ func (r *Repository) Waits(prefix, after string, limit int) (page []Wait, more b
 		case len(page) == limit:
 			return page, true, nil
 		}
-		shown := waitOf(wal.WaitChange{Wait: w})
-		queue, _ := r.Now.QueueOf(w.Branch)
-		shown.Candidate = queue.CandidateOf(w.Position)
-		for required := range r.Now.Settings.ChecksOf(w.Branch) {
-			if state, err := r.Now.Checks().StateOf(w.Commit, required); err != nil {
-				return nil, false, err
-			} else if state != wal.CheckSuccess && !slices.Contains(shown.Pending, required.Name) {
-				shown.Pending = append(shown.Pending, required.Name)
-			}
+		shown, err := r.presentWait(w)
+		if err != nil {
+			return nil, false, err
 		}
 		page = append(page, shown)
 	}
 	return page, false, nil
+}
+
+// presentWait says what a landing waits for now.
+func (r *Repository) presentWait(w wal.Wait) (Wait, error) {
+	shown := waitOf(wal.WaitChange{Wait: w})
+	queue, _ := r.Now.QueueOf(w.Branch)
+	shown.Candidate, shown.Failed = queue.CandidateOf(w.Position), queue.FailureOf(w.Position)
+	for required := range r.Now.Settings.ChecksOf(w.Branch) {
+		if state, err := r.Now.Checks().StateOf(w.Commit, required); err != nil {
+			return shown, err
+		} else if state != wal.CheckSuccess && !slices.Contains(shown.Pending, required.Name) {
+			shown.Pending = append(shown.Pending, required.Name)
+		}
+	}
+	return shown, nil
 }
 
 // scanWaits yields those under a prefix that are in the view's folder, or in that of the caller's own kept sources.

@@ -118,7 +118,7 @@ func (p *EventPage) Full() bool {
 func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	p.Through = e.Position
 	p.scanned++
-	if p.Actor != "" && e.Actor != p.Actor && !slices.ContainsFunc(e.Landed, func(l wal.Landed) bool { return l.Actor == p.Actor }) {
+	if !p.wantsActor(e.Actor, e.Agent) && !slices.ContainsFunc(e.Landed, func(l wal.Landed) bool { return p.wantsActor(l.Actor, l.Agent) }) {
 		return nil
 	}
 	event := Event{
@@ -172,6 +172,18 @@ func (p *EventPage) Offer(ctx context.Context, e wal.Event) error {
 	return nil
 }
 
+func (p *EventPage) wantsActor(actor, agent string) bool {
+	return p.Actor == "" || p.Actor == actor || (strings.HasPrefix(p.Actor, actor) && p.Actor == ShownActor(actor, agent))
+}
+
+// ShownActor names an actor for people, with its agent if it has one.
+func ShownActor(actor, agent string) string {
+	if agent == "" {
+		return actor
+	}
+	return actor + " (" + agent + ")"
+}
+
 func (p *EventPage) wanted(ctx context.Context, e wal.Event) iter.Seq2[*wal.Update, error] {
 	return cost.Each(ctx, func(yield func(*wal.Update, error) bool) {
 		skip := p.Skip
@@ -217,7 +229,9 @@ type EventQuery struct {
 	Before wal.Position
 	// Ref, unless empty, is a full ref name, or a prefix followed by "*".
 	Ref string
-	// Actor, unless empty, must have made the event, or one of its landings.
+	// OrRef, unless empty, is another such name, which selects too.
+	OrRef string
+	// Actor, unless empty, must have made the event, or one of its landings. As a [ShownActor], it selects one agent.
 	Actor string
 	Limit int
 	// Shown and Skip are as for an [EventPage].
@@ -231,7 +245,7 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 		if ref == q.Ref && strings.HasPrefix(ref, wal.KeptPrefix) {
 			return true // Whatever its view, a landing's sender has been told this name.
 		}
-		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref))
+		return r.shows(ref) && (q.Ref == "" || wal.Matches(q.Ref, ref) || (q.OrRef != "" && wal.Matches(q.OrRef, ref)))
 	}}
 	if origin := r.Now.Identity().Origin(); origin.Born <= r.Now.Born {
 		page.Born = origin.Born
@@ -253,10 +267,12 @@ func (r *Repository) Events(q EventQuery) (*EventPage, error) {
 	if q.Newest && q.Before != 0 {
 		query.Through = min(r.Position, q.Before-1)
 	}
-	if prefix, isPattern := strings.CutSuffix(q.Ref, "*"); isPattern {
-		query.Refs = history.NamesIn(history.Under(prefix))
-	} else if q.Ref != "" {
-		query.Refs = history.NamesIn(history.Exactly(q.Ref))
+	for _, name := range []string{q.Ref, q.OrRef} {
+		if prefix, isPattern := strings.CutSuffix(name, "*"); isPattern {
+			query.Refs = history.NamesIn(append(query.Refs, history.Under(prefix))...)
+		} else if name != "" {
+			query.Refs = history.NamesIn(append(query.Refs, history.Exactly(name))...)
+		}
 	}
 	for e, err := range history.Select(r.ctx, r.Now.State, r.fetch, query) {
 		if err != nil {

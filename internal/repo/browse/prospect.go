@@ -21,6 +21,9 @@ type Prospect struct {
 	IsForOthers bool `json:"-"`
 	// LandedAs is the commit by which the target already has the source, if it has.
 	LandedAs git.ID `json:"landed_as,omitzero"`
+	// HasQueue says that the target takes changes only by its merge queue. Waiting is the source's landing, if one waits for the target.
+	HasQueue bool  `json:"-"`
+	Waiting  *Wait `json:"-"`
 }
 
 // A RequiredCheck is one that the target's protections ask for, with the word on the source that counts.
@@ -30,8 +33,8 @@ type RequiredCheck struct {
 	Reporters []string `json:"reporters,omitempty"`
 }
 
-// ProspectOf judges a comparison, given the revision that named its target and the result of [Repository.TryMerge].
-func ProspectOf(r *Repository, caller *access.Caller, target string, c Comparison, obstacle Obstacle) (Prospect, error) {
+// ProspectOf judges a comparison, given the revisions that named its sides and the result of [Repository.TryMerge].
+func ProspectOf(r *Repository, caller *access.Caller, target, source string, c Comparison, obstacle Obstacle) (Prospect, error) {
 	p := Prospect{RequiredChecks: []RequiredCheck{}}
 	branch, err := branchAt(r, target, c.Target.ID)
 	if err != nil || branch == "" {
@@ -39,6 +42,10 @@ func ProspectOf(r *Repository, caller *access.Caller, target string, c Compariso
 		return p, err
 	}
 	if p.RequiredChecks, err = r.RequiredChecks(branch, c.Source.ID); err != nil {
+		return p, err
+	}
+	p.HasQueue = r.Now.Settings.HasQueue(branch)
+	if p.Waiting, err = r.waitFor(branch, c.Source.ID); err != nil {
 		return p, err
 	}
 	checks, name, errChecks := r.Now.Checks().Judge(branch, c.Source.ID)
@@ -60,6 +67,9 @@ func ProspectOf(r *Repository, caller *access.Caller, target string, c Compariso
 	case checks != wal.Accepted:
 		p.Hindrance = checks.String() + ": " + name
 	default:
+		if p.Hindrance, err = r.failureInQueue(branch, source, c.Source.ID, p.Waiting); err != nil || p.Hindrance != "" {
+			return p, err
+		}
 		p.Hindrance = whyBarred(r, caller, branch, c.Source.ID)
 		p.MayLand, p.IsForOthers = p.Hindrance == "", p.Hindrance != ""
 	}

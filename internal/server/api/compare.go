@@ -66,7 +66,7 @@ func compareCommits(x *exchange, r *browse.Repository, target, source browse.Com
 	if err != nil {
 		return Comparison{}, err
 	}
-	prospect, err := browse.ProspectOf(r, x.caller, x.query.Get("target"), c, obstacle)
+	prospect, err := browse.ProspectOf(r, x.caller, x.query.Get("target"), x.query.Get("source"), c, obstacle)
 	if err != nil {
 		return Comparison{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kedge.dev/kedge/internal/auth"
+	"kedge.dev/kedge/internal/base/installed"
 	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
@@ -31,12 +32,7 @@ func findChromium(t *testing.T) string {
 			return path
 		}
 	}
-	// With this set, the test is not skipped unseen. The gain was not measured. It is off because not every machine
-	// has Chromium. Set it where that is installed, as CI does. No journal entry covers it.
-	if os.Getenv("KEDGE_TEST_ALL_CLIENTS") != "" {
-		t.Fatal("no Chromium")
-	}
-	t.Skip("no Chromium")
+	installed.Missing(t, "Chromium is not installed")
 	return ""
 }
 

@@ -2,18 +2,20 @@ package console
 
 import (
 	"cmp"
-	"errors"
+	"strconv"
 	"strings"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/repo/access"
 	"kedge.dev/kedge/internal/repo/browse"
 )
 
 const (
 	pageCommits = 50
 	pageChanges = 50
-	// A patch is cut short at maxPatchLines, and a page ends with the patch that
-	// takes it over pageDiffLines.
+	// A page has maxPatchLines of one patch, and ends with the patch that takes it
+	// over pageDiffLines.
 	maxPatchLines = 2000
 	pageDiffLines = 4000
 )
@@ -63,7 +65,7 @@ type commitPage struct {
 	// The checks are those of TargetRepo, unless that is empty. A fork's commit is checked where it is to land.
 	TargetRepo, Target string
 	Checks             []browse.Check
-	Required           []browse.RequiredCheck
+	Standing           *browse.Standing
 	Diff               diffPage
 }
 
@@ -85,17 +87,19 @@ func (p *commitPage) Body() string {
 }
 
 func (v *visit) commit() error {
-	page := &commitPage{TargetRepo: v.query.Get("target_repo")}
+	page := &commitPage{TargetRepo: v.query.Get("target_repo"), Target: v.query.Get("target")}
 	err := v.read(func(r *browse.Repository) (err error) {
 		if page.Commit, err = r.Resolve(v.r.PathValue("id")); err != nil {
 			return err
 		}
-		if err := page.readChecks(r, v.query.Get("target")); err != nil {
-			return err
+		if page.TargetRepo == "" {
+			if err := page.readChecks(r, v.caller); err != nil {
+				return err
+			}
 		}
 		base, err := r.ParentTree(page.Commit)
 		if err == nil {
-			page.Diff, err = v.diff(r, base, page.Commit, "commits/"+page.ID.String())
+			page.Diff, err = v.diff(r, base, page.Commit, "commits/"+page.ID.String(), "target", page.Target, "target_repo", page.TargetRepo)
 		}
 		return err
 	})
@@ -114,43 +118,64 @@ func (v *visit) readChecksElsewhere(page *commitPage) error {
 		return err
 	}
 	defer other.Close()
-	return browse.Read(v.ctx, other, 0, func(r *browse.Repository) error { return page.readChecks(r, v.query.Get("target")) })
+	return browse.Read(v.ctx, other, 0, func(r *browse.Repository) error {
+		return r.ResolveIn(v.ctx, v.caller, page.ID.String(), func(browse.Commit) error { return page.readChecks(r, other) })
+	})
 }
 
-// readChecks takes the default branch if the target is empty. Nothing is required for one that is no ref.
-func (p *commitPage) readChecks(r *browse.Repository, target string) (err error) {
-	if p.Checks, err = r.Checks(p.ID); err != nil {
-		return err
+func (p *commitPage) readChecks(r *browse.Repository, caller *access.Caller) (err error) {
+	if p.Checks, err = r.Checks(p.ID); err == nil {
+		p.Standing, err = browse.StandingOf(r, caller, p.Target, p.ID)
 	}
-	branch, err := r.Ref(cmp.Or(target, r.DefaultBranch()))
-	if p.Target, p.Required = branch.Name, nil; errors.Is(err, browse.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	p.Required, err = r.RequiredChecks(branch.Name, p.ID)
 	return err
 }
 
-// diff lays out a page of changes. The next one is at the given page, with the given parameters.
+// CompareURL leads to the comparison of the commit with its target.
+func (p *commitPage) CompareURL(at location) string {
+	if p.TargetRepo == "" {
+		return at.URL("compare", "source", p.ID.String(), "target", p.Standing.Branch)
+	}
+	return p.AtTarget(at).URL("compare", "source", p.ID.String(), "source_repo", string(at.Repo), "target", p.Standing.Branch)
+}
+
+// AtTarget makes links in the target's repository.
+func (p *commitPage) AtTarget(at location) location {
+	return location{Repo: cmp.Or(wal.Repo(p.TargetRepo), at.Repo)}
+}
+
+// diff lays out a page of changes. The others are at the given page, with the given parameters.
+// One that begins at a line has only the change that follows the path "after", from that line of its patch on.
 func (v *visit) diff(r *browse.Repository, from git.ID, to browse.Commit, next string, parameters ...string) (diffPage, error) {
 	page, after := diffPage{To: location{Repo: v.location.Repo, Ref: to.ID.String()}}, v.query.Get("after")
-	d, err := r.Diff(browse.DiffQuery{From: from, To: to.Tree, Renames: true, After: after, Limit: pageChanges})
+	q, line := browse.DiffQuery{From: from, To: to.Tree, Renames: true, After: after, Limit: pageChanges}, v.number("line")
+	if line > 0 {
+		q.Limit = 1
+	}
+	d, err := r.Diff(q)
 	if err != nil {
 		return page, err
 	}
 	page.MissesRenames = d.MissesRenames
 	changes := d.Changes
 	for lines := 0; len(changes) > 0 && lines < pageDiffLines; changes = changes[1:] {
-		p := parsePatch(changes[0])
+		p := parsePatch(changes[0], line)
+		if line > 0 && len(p.Lines) == 0 {
+			return page, errNoPage
+		}
+		if p.Through() < p.AllLines {
+			p.Rest = v.location.URL(next, append(parameters, "after", after, "line", strconv.Itoa(p.Through()))...)
+		}
 		page.Patches = append(page.Patches, p)
 		lines += len(p.Lines)
 		page.Additions += p.Additions
 		page.Deletions += p.Deletions
+		after = p.Path
 	}
 	if d.More || len(changes) > 0 {
-		page.Next = v.location.URL(next, append(parameters, "after", page.Patches[len(page.Patches)-1].Path)...)
+		page.Next = v.location.URL(next, append(parameters, "after", after)...)
 	}
-	page.Partial = after != "" || page.Next != ""
+	page.Partial = v.isLaterPartOfDiff() || page.Next != ""
 	return page, nil
 }
+
+func (v *visit) isLaterPartOfDiff() bool { return v.query.Get("after") != "" || v.number("line") > 0 }

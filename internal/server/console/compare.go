@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"kedge.dev/kedge/internal/git"
@@ -62,7 +63,7 @@ func (p *comparePage) CommitURL(at location, id git.ID) string {
 
 func (p *comparePage) fill(v *visit, r *browse.Repository, target, source browse.Commit) error {
 	commits := pageCommits
-	if v.query.Get("after") != "" {
+	if v.isLaterPartOfDiff() {
 		commits = 0
 	}
 	p.Skipped = v.skip()
@@ -80,9 +81,14 @@ func (p *comparePage) fill(v *visit, r *browse.Repository, target, source browse
 		return err
 	}
 	if commits > 0 && p.Skipped == 0 {
-		prospect, err := browse.ProspectOf(r, v.caller, p.Target, c, p.Obstacle)
+		prospect, err := browse.ProspectOf(r, v.caller, p.Target, p.Source, c, p.Obstacle)
 		if err != nil {
 			return err
+		}
+		if !prospect.LandedAs.IsZero() { // Nothing waits for them.
+			prospect.RequiredChecks = slices.DeleteFunc(prospect.RequiredChecks, func(c browse.RequiredCheck) bool {
+				return c.State == browse.CheckStates[wal.CheckPending]
+			})
 		}
 		p.Prospect = &prospect
 	}

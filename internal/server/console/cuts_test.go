@@ -158,3 +158,42 @@ func TestListsFindWhatThereIs(t *testing.T) {
 	s.says(home+"/branches?prefix=login", ">agent/7/Login<")
 	s.says(home+"/branches?prefix=heads", "No branches match")
 }
+
+func TestEveryLineOfALongDiffCanBeReached(t *testing.T) {
+	s := newSite(t, testcluster.Config{})
+	var text strings.Builder
+	var want []string
+	for i := 1; i <= 4500; i++ {
+		fmt.Fprintln(&text, "line", i)
+		want = append(want, fmt.Sprintf("%d</th><td>line %[1]d", i))
+	}
+	id := s.repo.Commit(map[string]string{"a": text.String(), "b/long": text.String(), "c": "last\n"})
+	s.push("main:refs/heads/topic")
+	for _, path := range []string{home + "/commits/" + id.String(), home + "/compare?source=topic"} {
+		cards := strings.Split(s.page(path), "<details")[1:]
+		if len(cards) != 2 {
+			t.Fatalf("%s has %d files", path, len(cards))
+		}
+		for i, page := range cards {
+			var got []string
+			for {
+				lines := findAll(`<tr class="added"><th></th><th>(.*)</td>`, page)
+				if got = append(got, lines...); len(lines) > 2000 || strings.Contains(page, "cannot land") {
+					t.Errorf("%s: a page has %d lines, or judges commits in place of branches", path, len(lines))
+				}
+				rest := findAll(`rest" href="([^"]+)"`, page)
+				if len(rest) == 0 {
+					break
+				}
+				page = s.page(rest[0])
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("%s: %d lines of %d are reached, or their numbers are wrong", path, len(got), len(want))
+			}
+			s.says(findAll(`rel="next" href="([^"]+)"`, page)[0], []string{"<code>b/long</code>", "<code>c</code>"}[i])
+		}
+	}
+	if status, _ := s.visit(s.Token, home+"/commits/"+id.String()+"?line=4501"); status != http.StatusNotFound {
+		t.Errorf("beyond the last line: status %d", status)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/repo/browse"
 )
 
 // formats is the functions that templates may call.
@@ -14,6 +15,7 @@ var formats = template.FuncMap{
 	"shortID":  shortID,
 	"shortRef": shortRef,
 	"isTag":    func(name string) bool { return strings.HasPrefix(name, tagPrefix) },
+	"who":      func(actor, agent string) string { return browse.ShownActor(clip(256, actor), clip(256, agent)) },
 	"isAdmin":  isAdmin,
 	"size":     size,
 	"ago":      func(t time.Time) string { return ago(time.Since(t), t) },

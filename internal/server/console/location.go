@@ -42,6 +42,33 @@ func (p location) Raw(path string) string { return p.URL("raw", "ref", p.Ref, "p
 // Commit returns the page of a commit.
 func (p location) Commit(id git.ID) string { return p.URL("commits/" + id.String()) }
 
+// CommitFor returns the page of a commit, with the checks that count for a branch.
+func (p location) CommitFor(branch string, id git.ID) string {
+	return p.URL("commits/"+id.String(), "target", branch)
+}
+
+// Source returns the comparison of a landing's source with its target. A view may hide the ref that the servers keep for one.
+func (p location) Source(w browse.Wait) string {
+	if strings.HasPrefix(w.Source, wal.KeptPrefix) {
+		w.Source = w.Commit.String()
+	}
+	return p.URL("compare", "source", w.Source, "target", w.Target)
+}
+
+// A waiting is a landing that waits, and the page of its candidate, if it is in one.
+type waiting struct {
+	browse.Wait
+	CandidateURL string
+}
+
+// Waiting is for the template "waits".
+func (p location) Waiting(w browse.Wait) waiting {
+	if w.Candidate.IsZero() {
+		return waiting{Wait: w}
+	}
+	return waiting{w, p.CommitFor(w.Target, w.Candidate)}
+}
+
 // Revision returns the short name of what is being shown.
 func (p location) Revision() string {
 	if id, err := git.ParseID(p.Ref); err == nil {

@@ -16,9 +16,13 @@ const maxPatchLineBytes = 1000
 type patch struct {
 	browse.Change
 	Lines []patchLine
-	// Cut says that there are more lines than are shown.
-	Cut bool
+	// Lines come after Skipped others, of AllLines. Rest is the page with those that follow, if any do.
+	Skipped, AllLines int
+	Rest              string
 }
+
+// Through counts the lines up to the last that is shown.
+func (p patch) Through() int { return p.Skipped + len(p.Lines) }
 
 type patchLine struct {
 	// Kind is "hunk", "added", "deleted", "same" or "note".
@@ -63,13 +67,13 @@ func newPatchLine(text string) patchLine {
 	return line
 }
 
-func parsePatch(c browse.Change) patch {
-	p := patch{Change: c}
+func parsePatch(c browse.Change, skip int) patch {
+	p := patch{Change: c, Skipped: skip}
 	var before, after int
 	for text := range strings.Lines(c.Patch) {
-		p.Cut = len(p.Lines) == maxPatchLines
-		if p.Cut {
-			break
+		p.AllLines++
+		if len(p.Lines) == maxPatchLines {
+			continue
 		}
 		line := newPatchLine(text[1:])
 		switch text[0] {
@@ -90,7 +94,9 @@ func parsePatch(c browse.Change) patch {
 		default:
 			line.Kind = "note"
 		}
-		p.Lines = append(p.Lines, line)
+		if p.AllLines > skip {
+			p.Lines = append(p.Lines, line)
+		}
 	}
 	return p
 }

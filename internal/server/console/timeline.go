@@ -34,6 +34,12 @@ type timelinePage struct {
 	born    wal.Position
 }
 
+// FindsNothing reports whether there is a filter, and no event but those that every ref's filter lets through.
+func (p timelinePage) FindsNothing() bool {
+	matches := func(e shownEvent) bool { return p.Ref == "" || len(e.Updates)+len(e.Waits)+len(e.Landings) > 0 }
+	return p.Ref+p.Actor != "" && !slices.ContainsFunc(p.Events, matches)
+}
+
 type shownEvent struct {
 	browse.Event
 	// Actors counts the different people whose landings it has, and MoreLandings those that are left out.
@@ -81,6 +87,9 @@ func (v *visit) readEvents(after, before wal.Position) (page timelinePage, err e
 		q := browse.EventQuery{Newest: true, After: after, Before: before, Actor: actor, Limit: pageEvents, Shown: summaryItems}
 		if ref != "" {
 			q.Ref = git.FullRefName(ref)
+		}
+		if q.Ref != ref { // Tags are shown by their short names too.
+			q.OrRef = tagPrefix + ref
 		}
 		found, err := r.Events(q)
 		if err != nil {

@@ -56,8 +56,10 @@ func (v *visit) read(fn func(*browse.Repository) error) error {
 }
 
 // skip returns how many items of a list were on earlier pages.
-func (v *visit) skip() int {
-	n, _ := strconv.ParseUint(v.query.Get("skip"), 10, 30) // Anything else reads as zero.
+func (v *visit) skip() int { return v.number("skip") }
+
+func (v *visit) number(parameter string) int {
+	n, _ := strconv.ParseUint(v.query.Get(parameter), 10, 30) // Anything else reads as zero.
 	return int(n)
 }
 

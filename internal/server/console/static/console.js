@@ -81,6 +81,7 @@ function followTimeline(list) {
     url.searchParams.set("after", position);
     document.getElementById("position").textContent = position;
     if (skipped) list.replaceChildren();
+    if (rows.trim()) document.getElementById("nothing")?.remove();
     list.classList.add("live");
     list.insertAdjacentHTML("afterbegin", rows);
     if (!skipped && list.children.length <= maxRows) return;
