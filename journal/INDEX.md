@@ -450,6 +450,7 @@
 1. [A block of another ref table, at the same offset, was served as good](bugs/fixed/block-of-another-table.md)
 1. [A branch hid its files from a search, and `may_land` ignored who asked](bugs/fixed/branch-hides-from-a-search.md)
 1. [A change was dropped for failing beside one that had been cancelled](bugs/fixed/cancelled-change-gets-another-dropped.md)
+1. [A change that had landed beneath another was said to wait, and then to be dropped](bugs/fixed/carried-change-is-called-dropped.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
 1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
 1. [The clients denied a keyed change that had been made](bugs/fixed/client-denies-a-commit-that-was-made.md)

@@ -249,6 +249,8 @@ func (e *Entry) validate() error {
 		return errors.New("stack is malformed")
 	case e.Push != nil && e.Push.isServers() && !e.Push.validServers(e):
 		return errors.New("a push of the servers' own refs is malformed")
+	case e.Push != nil && !e.Push.validIncluded(e):
+		return errors.New("a push's included landings are malformed")
 	case e.Format < Format9 && e.settings().HasQueues():
 		return errors.New("a merge queue needs format 9")
 	case e.Repack != nil && slices.ContainsFunc(e.Repack.Outputs, func(p *Pack) bool { return !p.valid() }):

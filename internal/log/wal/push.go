@@ -38,6 +38,8 @@ type Push struct {
 	Queue        *QueueStep `cbor:"1100,keyasint,omitempty"`
 	Wait         *BeginWait `cbor:"1101,keyasint,omitempty"`
 	DeletesSpent bool       `cbor:"1102,keyasint,omitempty"`
+	// Included is set from format 10 on. See waitincluded.go.
+	Included []Included `cbor:"1210,keyasint,omitempty"`
 }
 
 // FewUpdates take about as long to apply as the rest of an entry does, and a few times its memory.

@@ -301,6 +301,9 @@ func (q Waits) answered(event *Event, branch string, l *Landing) error {
 // accept records an event that may bear on waiting landings.
 func (s *State) accept(e *Entry, event Event) (Verdict, error) {
 	if s.Gate.WaitCounts.All > 0 {
+		if err := s.Waits().endIncluded(&event, e.Push); err != nil {
+			return Verdict{}, err
+		}
 		if err := s.Waits().review(&event); err != nil {
 			return Verdict{}, err
 		}

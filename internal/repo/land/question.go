@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kedge.dev/kedge/internal/base/cost"
+	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/history"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
@@ -43,13 +44,24 @@ func (l *Lander) answerQuestion(ctx context.Context, s *replica.Snapshot, o *ord
 		var stored storedOrder
 		err := decoding.Unmarshal(w.Order, &stored)
 		// A push's options are all of its order, and another order replaces it.
-		return Result{Position: w.Position, ID: r.Source}, slices.Equal(orderIn(stored.Options), orderIn(r.Options)), err
+		if err != nil || !slices.Equal(orderIn(stored.Options), orderIn(r.Options)) {
+			return Result{}, false, err
+		}
 	}
 	k, err := l.newStack(ctx, s, r.Branch)
 	if err != nil {
 		return Result{}, true, err
 	}
-	noChange, err := k.tellOf(end, o)
+	// Another request may have landed it since, even while it waits.
+	switch as, err := k.landedMeanwhile(o); {
+	case err != nil:
+		return Result{}, true, err
+	case !as.IsZero():
+		return Result{Position: s.Position, NoChange: &wal.NoChange{LandedAs: as}}, true, nil
+	case w.Position != 0:
+		return Result{Position: w.Position, ID: r.Source}, true, nil
+	}
+	noChange, err := k.tellOf(end)
 	return Result{Position: s.Position, NoChange: noChange}, true, err
 }
 
@@ -81,24 +93,27 @@ func orderIn(options []string) []string {
 	})
 }
 
+// landedMeanwhile returns the commit by which the branch has an order's source, or zero.
+func (k *stack) landedMeanwhile(o *order) (git.ID, error) {
+	if k.tip.id.IsZero() {
+		return git.ID{}, nil
+	}
+	d, err := k.newDraft(o)
+	if err != nil {
+		return git.ID{}, err
+	}
+	as, err := k.landingOf(d, o)
+	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		return git.ID{}, nil
+	}
+	return as, err
+}
+
 // tellOf returns why the branch needs no more of a change whose wait is over, or else the refusal that says how it ended.
-func (k *stack) tellOf(end wal.WaitEnd, o *order) (*wal.NoChange, error) {
-	if !k.tip.id.IsZero() {
-		// Another request may have landed it since.
-		d, err := k.newDraft(o)
-		if err != nil {
-			return nil, err
-		}
-		as, err := k.landingOf(d, o)
-		if _, isRefusal := errors.AsType[*Refusal](err); err != nil && !isRefusal {
-			return nil, err
-		} else if !as.IsZero() {
-			return &wal.NoChange{LandedAs: as}, nil
-		}
-		if end.Reason == "" {
-			if has, err := k.has(end.New); has || err != nil {
-				return &wal.NoChange{}, err
-			}
+func (k *stack) tellOf(end wal.WaitEnd) (*wal.NoChange, error) {
+	if end.Reason == "" && !k.tip.id.IsZero() {
+		if has, err := k.has(end.New); has || err != nil {
+			return &wal.NoChange{}, err
 		}
 	}
 	// Git shows one line, and a reason can name any path.

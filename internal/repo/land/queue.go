@@ -123,8 +123,9 @@ type step struct {
 	// update is the branch's, and objects is what the repository lacks of the new candidate.
 	update  wal.Update
 	objects []object
-	// grants are those of the changes that land.
-	grants []*auth.Grant
+	// grants are those of the changes that land, and included is the waiting landings that those have beneath them.
+	grants   []*auth.Grant
+	included []wal.Included
 }
 
 func (k *step) take(p *propose.Proposer, decide plan) error {
@@ -147,6 +148,9 @@ func (k *step) take(p *propose.Proposer, decide plan) error {
 		}
 	}
 	r := push.Request{Actor: ownActor, Updates: append([]wal.Update{k.update}, updates...), Queue: &k.QueueStep, Since: k.snapshot.Position, Limits: k.Limits}
+	if len(k.Landed) > 0 {
+		r.Included = k.included
+	}
 	if len(k.objects) > 0 {
 		data, err := packOf(k.snapshot.ObjectHash, k.objects)
 		if err != nil {
@@ -299,9 +303,32 @@ func (k *step) land(members wal.Members) (err error) {
 	if len(k.Ended) > 0 {
 		k.Landed, k.grants = nil, nil
 	} else {
-		k.update.New = members.Commit()
+		k.update.New, k.included = members.Commit(), k.includedBy(waits)
 	}
 	return nil
+}
+
+// includedBy returns those that it can find in a short time, since no change may keep a candidate from landing.
+func (k *step) includedBy(waits []wal.Wait) (included []wal.Included) {
+	if k.target.Format() < wal.Format10 || k.snapshot.Gate.WaitCounts.All == int64(len(waits)) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(k.ctx, maxBuildTime)
+	defer cancel()
+	before, err := k.newStack(ctx, k.snapshot, k.queue.Branch)
+	if err != nil {
+		return nil
+	}
+	d := newDraft(ctx, k.snapshot.ObjectHash, before.stored, nil, nil)
+	for i := 0; i < len(waits) && ctx.Err() == nil; i++ {
+		if p, err := before.part(d, waits[i].Commit); err == nil && len(p.own) > 1 {
+			included, _ = k.snapshot.Waits().AppendIncluded(included, 0, k.queue.Branch, new(order).commits(p)[1:]...)
+			for _, c := range p.own {
+				before.merged[c.id] = true // A change on top of it need not read them again.
+			}
+		}
+	}
+	return included
 }
 
 // build merges free changes onto the end of the chain.

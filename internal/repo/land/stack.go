@@ -62,6 +62,8 @@ type stack struct {
 	merged map[git.ID]bool
 	// undone has the [wal.Landed.Undoes] of its reverts.
 	undone map[git.ID]bool
+	// included is the waiting landings whose commits it has landed beneath others.
+	included []wal.Included
 	// successors is what its squashes and rebases have made, and last is what its latest landing did.
 	successors successors
 	last       outcome
@@ -84,6 +86,8 @@ type outcome struct {
 	// merged is the commits of the source that become part of the branch's history, and made stands for the others.
 	merged []commitAt
 	made   []wal.Successor
+	// included is the waiting landings of the source's other commits.
+	included []wal.Included
 	// noChange is nil unless the tip stays as it was.
 	noChange *wal.NoChange
 }
@@ -218,7 +222,7 @@ func (k *stack) add(o *order) error {
 	if undone := o.Landing.Undoes; !undone.IsZero() && result.noChange == nil {
 		k.undone[undone] = true
 	}
-	k.last = result
+	k.last, k.included = result, append(k.included, result.included...)
 	k.tip = tip
 	k.trees = append(k.trees, tip.Tree)
 	k.heldBytes = heldBytes
@@ -291,6 +295,15 @@ func (k *stack) make(d *draft, o *order) (_ outcome, err error) {
 	if as, err := k.landedAs(d, o, p); err != nil || !as.IsZero() {
 		return k.unchanged(as), err
 	}
+	result, err := k.makeNew(d, o, p)
+	if err == nil && result.noChange == nil {
+		result.included, err = k.snapshot.Waits().AppendIncluded(nil, 0, k.branch, o.commits(p)[1:]...)
+	}
+	return result, err
+}
+
+// makeNew is for a source that has yet to land.
+func (k *stack) makeNew(d *draft, o *order, p parting) (outcome, error) {
 	isMerge := func(c commitAt) bool { return len(c.Parents) != 1 }
 	switch {
 	case o.Strategy == Rebase && slices.ContainsFunc(p.own, isMerge):

@@ -166,7 +166,7 @@ func (k *stacker) round(s *replica.Snapshot) (err error) {
 	}
 	oldest := slices.MinFunc(waiters, func(a, b *waiter) int { return a.sent.Compare(b.sent) })
 	r := push.Request{
-		Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings},
+		Updates: []wal.Update{update}, Stack: &wal.Stack{Landings: landings}, Included: stack.included,
 		Since: s.Position, Pack: bytes.NewReader(data), Limits: k.Limits, Uploaded: stack.uploaded, Tails: map[string][]byte{},
 	}
 	r.Actor, r.Agent = soleSender(landings)

@@ -77,6 +77,8 @@ type Request struct {
 	// Queue and Wait are as in a [wal.Push].
 	Queue *wal.QueueStep
 	Wait  *wal.BeginWait
+	// Included is as in a [wal.Push], for a stack or a queue's step. That of any other push is worked out.
+	Included []wal.Included
 	// Uploaded, unless nil, is the objects of the stack's uploads, and Tails is as in a [wal.Entry]. The uploads
 	// must suit the target's first snapshot. Only their senders can check them again, so a stale verdict is a refusal.
 	Uploaded *pack.Set

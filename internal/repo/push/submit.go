@@ -21,7 +21,7 @@ func (p *pusher) draft(ctx context.Context) (wal.Entry, error) {
 		return wal.Entry{}, refusalOf(wal.Verdict{Code: wal.ProtectedFromDelete, Update: uint32(i)})
 	}
 	p.describeSubmodules(ctx, e.Push)
-	return e, nil
+	return e, p.describeIncluded(ctx, e.Push)
 }
 
 // submit has the log decide on an entry. That carries the checked pack itself, unless it has been stored.
