@@ -386,7 +386,7 @@ func (p *pass) copyRepo(ctx context.Context, r *repoCopy) error {
 
 // copyPlain copies a key that is no part of a repository.
 func (c *Copier) copyPlain(ctx context.Context, k pair) error {
-	if k.from.Size > memoryBytes/2 {
+	if k.from.Size > bucket.MaxGetBytes && !strings.HasPrefix(k.key, trail.Prefix) { // One restore can make so large a file of that.
 		c.Log.Warn("leaving out a key that is too large to be Kedge's", "key", k.key)
 		return nil
 	}
@@ -397,7 +397,7 @@ func (c *Copier) copyPlain(ctx context.Context, k pair) error {
 	defer release()
 	data := []byte{}
 	if k.from.Size > 0 {
-		data, k.from, err = c.From.Get(ctx, k.key, bucket.Absent, bucket.Listed(k.from.Version))
+		data, k.from, err = bucket.ReadListed(ctx, c.From, k.from, bucket.Listed(k.from.Version))
 	}
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil

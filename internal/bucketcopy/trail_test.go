@@ -186,3 +186,20 @@ func TestCopyHasTheLevelOfEachOfItsLogs(t *testing.T) {
 		t.Error("no log was copied")
 	}
 }
+
+// One restore of millions of refs makes such a file.
+func TestHugeFileOfTheTrailIsReadAndCopied(t *testing.T) {
+	if testing.Short() {
+		t.Skip("holds a gigabyte")
+	}
+	from, key := withTrail(t)
+	want := trailOf(t, from)
+	events := must(wal.DecodeEvents(t.Context(), []byte(read(from, key))))
+	events[0].Options = slices.Repeat([]string{strings.Repeat("x", 1<<20)}, bucket.MaxGetBytes>>20)
+	must(bucket.Write(t.Context(), from, key, wal.EncodeEvents(events)))
+	to := buckettest.NewMemory()
+	pass(t, open(t, from, to))
+	if got := trailOf(t, to); got != want {
+		t.Errorf("the copy's trail has %q; want %q", got, want)
+	}
+}

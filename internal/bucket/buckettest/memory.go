@@ -145,6 +145,9 @@ func (m *Memory) Get(ctx context.Context, key string, known bucket.Version, opts
 	if n := bucket.OptionsOf(opts).FirstBytes; n > 0 {
 		o.data = o.data[:min(n, len(o.data))]
 	}
+	if len(o.data) > bucket.MaxGetBytes {
+		return nil, bucket.Info{}, fmt.Errorf("%s is too large for one read", key)
+	}
 	return bytes.Clone(o.data), o.Info, nil
 }
 

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxGetBytes bounds the memory that one Get takes.
-	maxGetBytes   = 256 << 20
 	maxErrorBytes = 16 << 10
 	emptySHA256   = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
@@ -44,7 +42,7 @@ func (d *Driver) Get(ctx context.Context, a *retry.Attempt, key string, known bu
 		return nil, info, "", unproven("ETag or date")
 	}
 	fromStart := span != "" && strings.HasPrefix(resp.Header.Get("Content-Range"), "bytes 0-")
-	if info.Size < 0 || info.Size > maxGetBytes || (resp.StatusCode != http.StatusOK && !fromStart) {
+	if info.Size < 0 || info.Size > bucket.MaxGetBytes || (resp.StatusCode != http.StatusOK && !fromStart) {
 		return nil, info, "", retry.Final(fmt.Errorf("unusable reply: %+v", info))
 	}
 	info.Modified = notAfter(info.Modified, resp.Header)

@@ -109,7 +109,7 @@ func (r *reader) readFile(ctx context.Context, e entry) error {
 
 // load returns a file's records, unless it is lost or damaged. One that is gone and not missed has none.
 func load(ctx context.Context, b bucket.Bucket, s *wal.State, e entry) (_ []wal.Event, isBad bool, _ error) {
-	data, _, err := b.Get(ctx, e.key, bucket.Absent)
+	data, _, err := bucket.ReadListed(ctx, b, bucket.Info{Key: e.key, Size: e.size})
 	if err == nil {
 		records, err := e.decode(ctx, data)
 		if errors.Is(err, errDamaged) {
