@@ -325,6 +325,7 @@
 1. [A commit with a key and a position overwrote a newer file](bugs/fixed/keyed-commit-ignores-since.md)
 1. [A copier that was killed left a hole in the audit trail](bugs/fixed/killed-copy-loses-the-audit-trail.md)
 1. [An older server took a push's label for the end of its view](bugs/fixed/label-taken-for-a-view.md)
+1. [One huge restore made the audit trail unreadable, and failed every backup](bugs/fixed/large-restore-breaks-the-audit-trail.md)
 1. [A landing or a commit that its client had given up was merged onto a newer branch](bugs/fixed/late-landings.md)
 1. [A request that its client had given up applied later, and undid newer work](bugs/fixed/late-requests.md)
 1. [A restore that its client had given up wiped the pushes that came after](bugs/fixed/late-restore.md)
@@ -1094,6 +1095,7 @@
 1. [After a restart, a server did not serve its part of a lost pack](bugs/fixed/restart-ends-a-partly-cached-pack.md)
 1. [After a restart, a server did not serve its copy of a lost pack](bugs/fixed/restart-stops-serving-a-lost-pack.md)
 1. [While servers kept restarting, a queue stayed behind a change whose fork could not be read](bugs/fixed/restarts-keep-a-queue-behind-an-unreadable-fork.md)
+1. [A large restore cut off other owners' clones](bugs/fixed/restore-cuts-off-other-owners-clones.md)
 1. [A restore of one branch dropped the landings that waited for another](bugs/fixed/restore-drops-every-pushed-wait.md)
 1. [A restore passed the repository's size limits](bugs/fixed/restore-ignores-size-limits.md)
 1. [A repository that was larger than one push could not be restored](bugs/fixed/restore-sends-all-history.md)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -34,6 +35,8 @@ type restoreRoom struct {
 	// One restore of over capacity takes it all.
 	capacity int64
 	bytes    *semaphore.Weighted
+	// needed is the sum of what the claims need, which can be more than they are given.
+	needed atomic.Int64
 
 	mu sync.Mutex
 	// waiting has the owners that have a place in the queue for bytes. Each has one, so none delays another by much.
@@ -89,10 +92,18 @@ func (s *Snapshot) MaxRestoreBytes() int64 { return s.replica.set.config.MemoryB
 
 // A restoreClaim is a replica's part of the room, for its restores from first to last.
 type restoreClaim struct {
-	mu          sync.Mutex
-	bytes       int64
-	first, last wal.Position
-	granted     time.Time
+	mu            sync.Mutex
+	bytes, needed int64
+	first, last   wal.Position
+	granted       time.Time
+}
+
+// RestoringBytes is about the memory that the replicas keep of large restores, until their checkpoints.
+func (s *Set) RestoringBytes() int64 { return s.restores.needed.Load() }
+
+func (c *restoreClaim) setNeededLocked(room *restoreRoom, bytes int64) {
+	room.needed.Add(bytes - c.needed)
+	c.needed = bytes
 }
 
 // claimForRestore is only called by the goroutine that advances the replica.
@@ -102,18 +113,20 @@ func (f *Files) claimForRestore(ctx context.Context, at wal.Position, bytes int6
 	}
 	room, c := f.set.restores, &f.restoring
 	c.mu.Lock()
-	had, first := c.bytes, at
+	had, first, needed := c.bytes, at, c.needed+bytes
 	if had > 0 {
 		first = min(c.first, at)
 	}
 	if had == room.capacity {
 		c.first, c.last = first, at
+		c.setNeededLocked(room, needed)
 		c.mu.Unlock()
 		return nil
 	}
 	// It waits with nothing, or two that each had half would wait for ever.
 	room.bytes.Release(had)
 	c.bytes = 0
+	c.setNeededLocked(room, 0)
 	c.mu.Unlock()
 	bytes = min(had+bytes, room.capacity)
 	if err := room.acquire(ctx, f.repo, bytes); err != nil {
@@ -122,6 +135,7 @@ func (f *Files) claimForRestore(ctx context.Context, at wal.Position, bytes int6
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.bytes, c.first, c.last, c.granted = bytes, first, at, time.Now()
+	c.setNeededLocked(room, needed)
 	return nil
 }
 
@@ -139,6 +153,7 @@ func (f *follower) settleRestoresLocked() (unstored wal.Position) {
 	}
 	f.set.restores.bytes.Release(c.bytes)
 	c.bytes = 0
+	c.setNeededLocked(f.set.restores, 0)
 	return 0
 }
 

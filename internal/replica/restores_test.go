@@ -105,8 +105,15 @@ func TestRestoreThatALargerServerTookStaysWithinMemory(t *testing.T) {
 			t.Fatalf("a read on the smaller server gave %v; want a refusal, since the changes do not fit its memory", err)
 		}
 
+		if bytes := writers.RestoringBytes(); bytes <= memoryBytes {
+			t.Errorf("the larger server says that the restore takes %d bytes", bytes)
+		}
+
 		defer maintain.New(maintain.Config{Bucket: writer.store, Replicas: writers, Retain: retain}).Close()
 		time.Sleep(2 * time.Minute)
+		if bytes := writers.RestoringBytes(); bytes != 0 {
+			t.Errorf("after its checkpoint the restore is said to take %d bytes", bytes)
+		}
 		snap := must(reader.Confirm(t.Context()))
 		defer snap.Release()
 		if kept := snap.Refs.Changes(); kept > 0 || snap.RefStats.Count != changes {

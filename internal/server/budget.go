@@ -81,3 +81,10 @@ func (s *server) cachedBytes() int64 {
 	}
 	return s.replicas.CachedBytes()
 }
+
+func (s *server) restoringBytes() int64 {
+	if !s.assembled.Load() {
+		return 0
+	}
+	return s.replicas.RestoringBytes()
+}

@@ -132,7 +132,7 @@ func (s *server) flowConfig() flow.Config {
 		pushListing = "" // The log has every request.
 	}
 	return flow.Config{
-		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink, CachedBytes: s.cachedBytes,
+		MemoryBytes: s.memoryBytes(), DiskBytes: s.diskBytes, Shrink: s.shrink, CachedBytes: s.cachedBytes, RestoringBytes: s.restoringBytes,
 		Wait: s.bucket.Wait, SinceOutage: s.bucket.SinceOutage, Metrics: s.metrics,
 		Credit: s.credit, PushListing: pushListing, OnOverload: s.noteOverload,
 	}

@@ -61,6 +61,8 @@ type Config struct {
 	Shrink func()
 	// CachedBytes, unless nil, returns the least that Shrink would free.
 	CachedBytes func() int64
+	// RestoringBytes, unless nil, returns what replicas keep of large restores until their checkpoints.
+	RestoringBytes func() int64
 	// Wait returns the context for a wait for memory. It ends if the bucket is down, when none may come free.
 	Wait func(context.Context) (_ context.Context, done func())
 	// SinceOutage, unless nil, returns the time since the bucket last kept all requests waiting.

@@ -11,6 +11,7 @@ import (
 // Reservations are estimates, and one of them is wrong. So the real heap is watched too. When
 // what is live passes five eighths of the budget, the caches are emptied. Unless that is enough, the account
 // that has most open loses half of its costly requests. That is repeated after each collection.
+// No cut frees what a restore holds, so that is allowed for, as far as the whole budget.
 
 const (
 	// A request that reserved too little still had to compute what it holds. So the first
@@ -37,6 +38,19 @@ type heapWatch struct {
 	// blamed is what the requests that were cut off were suspected of. Their memory may still be in the heap,
 	// so nobody with less is cut off. It halves at each collection, so that it does not hide a second culprit for long.
 	blamed int64
+	// restoring is allowed for until restoringUntil, since a collection can still find it live after it was let go.
+	restoring      int64
+	restoringUntil time.Duration
+}
+
+// maxLiveLocked returns the most that may be live with no request to blame.
+func (c *Controller) maxLiveLocked() int64 {
+	if c.config.RestoringBytes != nil {
+		if bytes := c.config.RestoringBytes(); bytes >= c.heap.restoring || now() > c.heap.restoringUntil {
+			c.heap.restoring, c.heap.restoringUntil = bytes, now()+unwindTime
+		}
+	}
+	return min(c.config.MemoryBytes*5/8+c.heap.restoring, c.config.MemoryBytes)
 }
 
 // isHeldBackLocked reports whether an account has lost manyCuts requests at once. It may then start nothing, or it would replace them.
@@ -45,7 +59,7 @@ func (c *Controller) isHeldBackLocked(a *account) bool {
 		return false
 	}
 	liveBytes, _ := c.heap.read()
-	return liveBytes > c.config.MemoryBytes*5/8
+	return liveBytes > c.maxLiveLocked()
 }
 
 // readHeap returns what the last collection found live, with the stacks, and how many have ended.
@@ -59,14 +73,15 @@ func readHeap() (liveBytes int64, cycles uint64) {
 
 func (c *Controller) watchHeapLocked() {
 	liveBytes, cycles := c.heap.read()
+	maxLive := c.maxLiveLocked()
 	if liveBytes <= c.config.MemoryBytes*5/8 || cycles == c.heap.handled || c.heap.collecting {
 		return
 	}
 	c.heap.handled = cycles
 	c.heap.blamed /= 2
 	var culprits []*Ticket
-	cachesSuffice := c.config.CachedBytes != nil && liveBytes-c.config.CachedBytes() <= c.config.MemoryBytes*5/8
-	if !cachesSuffice {
+	cachesSuffice := liveBytes > maxLive && c.config.CachedBytes != nil && liveBytes-c.config.CachedBytes() <= maxLive
+	if liveBytes > maxLive && !cachesSuffice {
 		culprits = c.culpritsLocked()
 	}
 	cuts := map[*account]int{}

@@ -177,3 +177,30 @@ func TestSenderThatIsCutOffIsToldSoAndThatItsConnectionEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestHeapWatchBlamesNoRequestForARestore(t *testing.T) {
+	onRig(t, func(r *rig) {
+		var restoring atomic.Int64
+		r.config.RestoringBytes = restoring.Load
+		streams := r.worked("acme", 4, 10*time.Millisecond)
+		for _, step := range []struct {
+			what           string
+			restoring, all int64 // in eighths
+			after          time.Duration
+			wantCuts       bool
+		}{
+			{"beside a restore", 5, 7, 0, false},
+			{"just after its checkpoint", 0, 7, 0, false},
+			{"long after it", 0, 7, 2 * unwindTime, true},
+			{"over the whole budget", 5, 9, 2 * unwindTime, true},
+		} {
+			before := countCut(streams...)
+			restoring.Store(r.config.MemoryBytes * step.restoring / 8)
+			r.pass(step.after)
+			r.collect(step.all)
+			if cuts := countCut(streams...) - before; (cuts > 0) != step.wantCuts {
+				t.Errorf("%s it cut off %d", step.what, cuts)
+			}
+		}
+	})
+}
