@@ -237,12 +237,10 @@
 1. [On a small cache, gc may read a large repository many times over](bugs/open/gc-outgrows-its-loan.md) (partly fixed)
 1. [`gc` can return while expired objects are still served](bugs/open/gc-returns-with-garbage.md) (partly fixed)
 1. [Git loses its position when its connection ends](bugs/open/git-loses-its-position.md)
-1. [Dulwich cannot push to a SHA-256 repository](bugs/open/hashes-meet-roughly.md)
 1. [Hundreds of servers with no peers overload the store with clones](bugs/open/large-fleet-without-peers.md) (partly fixed)
 1. [A small push with several versions of a very large file can be refused for want of disk](bugs/open/large-versions-find-no-disk.md)
 1. [Several tenants together can take what no one of them can](bugs/open/many-tenants-together.md) (partly fixed)
 1. [On a slow store, a server that reaches no peer can fail pushes](bugs/open/no-peers-on-a-slow-store.md) (partly fixed)
-1. [Four odd pushes that Git's server takes are refused](bugs/open/odd-pushes-are-refused.md)
 1. [Under an overload of clones, few finish before their clients give up](bugs/open/overload-of-long-requests-finishes-few.md) (partly fixed)
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
@@ -256,7 +254,6 @@
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md) (partly fixed)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [A clone waits a minute for a store that throttles every read](bugs/open/throttled-read-waits-a-minute.md)
-1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/open/undelete-forgets-shallow-bases.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
 
 #### Test
@@ -962,6 +959,7 @@
 1. [A gc could make a file impossible to collect or purge](bugs/fixed/gc-makes-a-file-unpurgeable.md)
 1. [`kedge repo gc` wrote no notes for the LFS objects of a repository that was undeleted](bugs/fixed/gc-notes-only-the-living.md)
 1. [The Go client could not send a bundle](bugs/fixed/go-client-cannot-restore.md)
+1. [Dulwich cannot push to a SHA-256 repository](bugs/fixed/hashes-meet-roughly.md) (outside the model)
 1. [A clone was cut off if the disk was damaged under a large blob whose pack had been swept](bugs/fixed/held-blob-damaged.md)
 1. [A hiccup of the store turned off a server's refusals for a minute](bugs/fixed/hiccup-turns-off-overload-refusals.md)
 1. [The history of a branch with many landings could not be listed](bugs/fixed/history-of-many-landings.md)
@@ -1025,6 +1023,7 @@
 1. [Two namesakes that were new to the other host stopped a whole `--push`](bugs/fixed/new-namesake-pair-stops-a-push-mirror.md)
 1. [With the guide's settings, nginx failed pushes and clones in every rolling restart](bugs/fixed/nginx-fails-rolling-restart.md)
 1. [A refusal advised an option that Git ignores, and an old depth-1 clone uploaded its whole tree](bugs/fixed/no-thin-advice.md)
+1. [Four odd pushes that Git's server takes are refused](bugs/fixed/odd-pushes-are-refused.md)
 1. [An answer from before an outage passed for the store's return, and requests took 18 s](bugs/fixed/old-answer-restarts-the-outage.md)
 1. [A client of format 6 cannot delete a busy repository](bugs/fixed/old-client-cannot-delete-a-busy-repo.md)
 1. [Refs could not be listed at a position after 250,000 had changed](bugs/fixed/old-positions.md)
@@ -1159,6 +1158,7 @@
 1. [Two copies of a deletion refused each other](bugs/fixed/twin-deletions-refuse-each-other.md)
 1. [Two servers with slow reads broke off pushes to the healthy ones](bugs/fixed/two-slow-committers.md)
 1. [A deletion of format 4 was forgotten within its window, at its undelete](bugs/fixed/undelete-forgets-a-deletion-of-format-4.md)
+1. [After an undelete, a shallow clone that is behind uploads its whole tree](bugs/fixed/undelete-forgets-shallow-bases.md)
 1. [An undelete forgot which packs were never searched](bugs/fixed/undelete-forgets-unsearched-packs.md)
 1. [An undelete drops the history if its new name has a log, though it never had a repository](bugs/fixed/undelete-into-a-begun-log.md)
 1. [An undelete left waiting landings with no end](bugs/fixed/undelete-leaves-a-wait-with-no-end.md)

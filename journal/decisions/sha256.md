@@ -88,7 +88,7 @@ The long drills ran once, on a starved machine. `floods` ran out of time. In `se
 |---|---|
 | Everything works in both. | The runs above, and [an independent check](../reviews/sha256-checked.md) on the real programs. |
 | Mixing is refused, and changes nothing. A name may come back with the other hash. | `TestHashesDoNotMix`, `TestOneOfTwoFirstPushesChoosesTheHash`, `TestCommandsCarryAHashAndMixNone`, `TestMoveKeepsTheHashOfAnEmptyRepositoryAndOfASuccessor`. When Git itself stops a push, its message names neither hash. |
-| Five libraries push to a new name as before. | `TestOnlyGitItselfIsOfferedTwoHashes`, and the check ran each. [Dulwich cannot add a ref to a SHA-256 repository.](../bugs/open/hashes-meet-roughly.md) |
+| Five libraries push to a new name as before. | `TestOnlyGitItselfIsOfferedTwoHashes`, and the check ran each. [Dulwich cannot add a ref to a SHA-256 repository.](../bugs/fixed/hashes-meet-roughly.md) |
 | SHA-1's stored bytes do not grow. | In the check, every file had its old size but the pack, which has since gained its graph: 0.04% in all. |
 | The bounds of 3% and 15%. | [Met by the medians](#figures). The first is within the noise. |
 | Derived files are used in both. | The drill `derived-files` fails unless each kind was used, and passes with the tag. |

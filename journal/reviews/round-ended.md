@@ -138,7 +138,7 @@ They are worst first. "Impossible" is each entry's own argument. "No time" means
 | broken promise | [forbidden-lfs-upload-stops-a-mirror](../bugs/fixed/forbidden-lfs-upload-stops-a-mirror.md) | no time |
 | broken promise | [cache-lacks-a-packs-tail](../bugs/fixed/cache-lacks-a-packs-tail.md) | no time |
 | broken promise | [costs-that-stay](../bugs/open/costs-that-stay.md) | no time |
-| broken promise | [undelete-forgets-shallow-bases](../bugs/open/undelete-forgets-shallow-bases.md) | no time (needs a new format) |
+| broken promise | [undelete-forgets-shallow-bases](../bugs/fixed/undelete-forgets-shallow-bases.md) | no time (needs a new format) |
 | broken promise | [fast-clock-refuses-a-good-token](../bugs/fixed/fast-clock-refuses-a-good-token.md) | impossible (shown for two clocks; asking peers is not discussed) |
 | broken promise | [revoked-answer-is-finished](../bugs/fixed/revoked-answer-is-finished.md) | tried and failed (impossible for clones; cutting only downloads was not tried) |
 | broken promise | [large-versions-find-no-disk](../bugs/open/large-versions-find-no-disk.md) | no time (one attempt failed; two named fixes are unbuilt) |

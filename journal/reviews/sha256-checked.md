@@ -7,7 +7,7 @@
 - [A purge of an id with the other hash said "Purged".](../bugs/fixed/purge-of-the-other-hash-succeeds.md) Fixed.
 - [A comparison across the hashes answered 503.](../bugs/fixed/compare-across-hashes-asks-to-retry.md) Fixed.
 - [Two rough edges in mirrors.](../bugs/fixed/mirror-and-the-other-hash.md) Fixed.
-- [Dulwich cannot push a new ref.](../bugs/open/hashes-meet-roughly.md)
+- [Dulwich cannot push a new ref.](../bugs/fixed/hashes-meet-roughly.md)
 
 ## What held
 

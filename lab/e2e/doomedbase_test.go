@@ -62,3 +62,27 @@ func TestBaseThatACollectionMayTakeIsNotShownAmongManyRefs(t *testing.T) {
 func TestBaseThatACollectionMayTakeIsNotShownBehindManyCommits(t *testing.T) {
 	knownbug.ShowsIf(t, "collected-base-among-many-refs", showsBaseOfDeletedBranch(t, "2s", 1, 1100), "a base that no ref has reached for a window is shown")
 }
+
+func TestShallowCloneUploadsOnlyItsChangeAfterAnUndelete(t *testing.T) {
+	const smallBytes = 4 << 10
+	c := start(t, config{Servers: 2})
+	remote := c.Servers[0].Remote("acme/web")
+	ann := seed(t, c, remote, files{"large": noise(256 << 10)})
+	// The first clone's base is an earlier value of the default branch, and the second's is remembered for its writer.
+	agents := map[string]*repo{}
+	for _, branch := range []string{"main", "topic"} {
+		ann.Commit(files{"a": branch})
+		ann.Git("push", remote, "main:"+branch)
+		agents[branch] = c.Clone(t, "--depth=1", "--branch="+branch, remote)
+		ann.Commit(files{"a": "later"})
+		ann.Git("push", remote, "main:"+branch)
+	}
+	administer(t, c, "repo", "delete", "acme/web")
+	administer(t, c, "repo", "undelete", "acme/web")
+	for branch, agent := range agents {
+		agent.Commit(files{"b": branch})
+		if sent := uploadBytes(t, agent, c.Servers[1].Remote("acme/web"), "HEAD:refs/heads/agent/"+branch); sent > smallBytes {
+			t.Errorf("%s: the push took %d bytes, want at most %d", branch, sent, smallBytes)
+		}
+	}
+}

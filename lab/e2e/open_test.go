@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -144,23 +143,6 @@ func TestSubmoduleOfABranchIsNotItsParentThoughTheViewHasRefs(t *testing.T) {
 		checkSays(t, err.Error(), couldBeASubmodule)
 	}
 	knownbug.ShowsIf(t, "submodule-gets-its-parent", filledWith == "app", "lib has the files of "+filledWith)
-}
-
-func TestBytesAfterAPackAreIgnoredAsByStockGit(t *testing.T) {
-	c := start(t, config{})
-	s := c.Servers[0]
-	r := seed(t, c, s.Remote("acme/web"), files{"f": "1"})
-	tip := r.Commit(files{"f": "2"})
-	pack := r.Pack("main", "^main~")
-	push := func(pack []byte) string {
-		return postPush(s, c.Token, "acme/web", pushBody(pack, fmt.Sprint(zero, " ", tip, " refs/heads/topic")))
-	}
-	answer := push(append(slices.Clone(pack), "more"...))
-	refused := !strings.Contains(answer, "ok refs/heads/topic")
-	if refused {
-		checkSays(t, push(pack), "ok refs/heads/topic")
-	}
-	knownbug.ShowsIf(t, "odd-pushes-are-refused", refused, answer)
 }
 
 func TestSparseCloneHeedsIgnoreCase(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 )
 
 // administer runs a command through the first server.
@@ -208,5 +207,7 @@ func TestPushIsShownEarlierValuesAfterAnUndelete(t *testing.T) {
 	}
 	administer(t, c, "repo", "delete", "acme/web")
 	administer(t, c, "repo", "undelete", "acme/web")
-	knownbug.ShowsIf(t, "undelete-forgets-shallow-bases", !isShown(), "the earlier value is not shown")
+	if !isShown() {
+		t.Error("the earlier value is not shown after the undelete")
+	}
 }

@@ -45,7 +45,7 @@ func TestRefusals(t *testing.T) {
 	}{
 		{name: "not a pack", data: bytes.Repeat([]byte("x"), 50), want: "not a version 2 pack"},
 		{name: "truncated", data: good[:len(good)-1], want: "checksum"},
-		{name: "junk after the trailer", data: append(slices.Clone(good), 0), want: "checksum"},
+		{name: "junk after a wrong trailer", data: append(slices.Clone(good[:len(good)-1]), ^good[len(good)-1], 0), want: "checksum"},
 		{name: "too few entries", data: seal(2, two.entry()), want: "corrupt at byte"},
 		{name: "too many entries", data: seal(1, two.entry(), three.entry()), want: "after its last object"},
 		{name: "absurd count", data: seal(1 << 20), want: "too short"},
@@ -65,7 +65,7 @@ func TestRefusals(t *testing.T) {
 		{name: "large commit", data: craft(commit(root, first).on(first)), limits: ingest.Limits{MetadataBytes: 100}, want: "a commit of"},
 		{name: "missing tip", tip: two.id(), want: two.id().String() + " is neither"},
 		{name: "missing parent", data: craft(commit(root, commit(tree("")))), want: "--unshallow"},
-		{name: "missing tree", data: craft(commit(tree(""))), want: "names tree"},
+		{name: "missing tree", data: craft(commit(tree(one.as("100644", "absent")))), want: "names tree"},
 		{name: "missing blob in a delta", data: craft(tree(root.body + two.as("100644", "b")).on(root)), want: "names blob"},
 		{name: "changed type in a delta", data: craft(tree(one.as("40000", "a")).on(root)), want: "but it is a blob"},
 		{name: "tag of the wrong type", data: craft(object{typ: git.TypeTag, body: fmt.Sprintf("object %v\ntype commit\ntag v1\n", one.id())}), want: "but it is a blob"},

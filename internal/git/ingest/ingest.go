@@ -113,7 +113,7 @@ type Result struct {
 	stored  *scratch.Spool
 	output  *scratch.Space
 	// The client's pack is kept so that Check can start over.
-	input      *scratch.Spool
+	input      *input
 	inputSpace *scratch.Space
 	// compact is set once large blobs have found no disk.
 	compact bool

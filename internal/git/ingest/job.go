@@ -60,7 +60,7 @@ func newJob(ctx context.Context, sentBytes int64, o Options, space *scratch.Spac
 }
 
 // run writes the stored pack, and returns the checks that are left for it.
-func (j *job) run(sent *scratch.Spool, out io.Writer) (_ *treeCheck, hasLFSPointers bool, _ error) {
+func (j *job) run(sent *input, out io.Writer) (_ *treeCheck, hasLFSPointers bool, _ error) {
 	defer j.releaseKept()
 	p, err := scan(j, sent)
 	if err != nil {

@@ -30,12 +30,25 @@ const (
 	readBytes    = 64 << 10
 )
 
-var errNotAPack = refuse("the data is not a version 2 pack, or is truncated")
+var (
+	errNotAPack = refuse("the data is not a version 2 pack, or is truncated")
+	errChecksum = refuse("the pack is truncated or corrupt: its checksum does not match")
+)
+
+// signature3 starts a pack of version 3, which Git reads as one of version 2.
+const signature3 = "PACK\x00\x00\x00\x03"
 
 var readBuffers = sync.Pool{New: func() any { return new([readBytes]byte) }}
 
-// spool reads the whole pack and verifies its signature and trailer.
-func spool(ctx context.Context, h git.Hash, r io.Reader, space *scratch.Space, limits Limits) (*scratch.Spool, error) {
+// An input is all that a client has sent for a pack.
+type input struct {
+	*scratch.Spool
+	// endsOddly says that its last bytes are not the checksum of the others. It is corrupt, unless they only follow the pack: Git ignores those.
+	endsOddly bool
+}
+
+// spool reads the whole pack and verifies its signature, and as a rule its trailer.
+func spool(ctx context.Context, h git.Hash, r io.Reader, space *scratch.Space, limits Limits) (*input, error) {
 	buffer := readBuffers.Get().(*[readBytes]byte)
 	defer readBuffers.Put(buffer)
 	s, start := space.Spool(), make([]byte, 0, len(pack.Signature))
@@ -56,21 +69,18 @@ func spool(ctx context.Context, h git.Hash, r io.Reader, space *scratch.Space, l
 		}
 		sum.add(buffer[:n])
 		start = append(start, buffer[:min(n, len(pack.Signature)-len(start))]...)
-		if !strings.HasPrefix(pack.Signature, string(start)) {
+		if !strings.HasPrefix(pack.Signature, string(start)) && string(start) != signature3 {
 			return nil, errNotAPack
 		}
 	}
 	data, err := s.Finish()
 	if err != nil || len(data) == 0 {
-		return s, err
+		return &input{Spool: s}, err
 	}
 	if len(data) < pack.HeaderBytes+h.Size() {
 		return nil, errNotAPack
 	}
-	if !bytes.Equal(sum.hash.Sum(nil), sum.last) {
-		return nil, refuse("the pack is truncated or corrupt: its checksum does not match")
-	}
-	return s, nil
+	return &input{s, !bytes.Equal(sum.hash.Sum(nil), sum.last)}, nil
 }
 
 // A trailerCheck hashes a pack while it arrives, but for the last bytes so far, which may be its trailer.
@@ -89,33 +99,54 @@ func (c *trailerCheck) add(data []byte) {
 
 // scan finds the entries, which takes inflating each of them in turn, and puts
 // each delta on the list of its base.
-func scan(j *job, sent *scratch.Spool) (*sentPack, error) {
-	p := &sentPack{job: j, sent: sent, input: sent.Bytes()}
+func scan(j *job, sent *input) (*sentPack, error) {
+	p := &sentPack{job: j, sent: sent.Spool, input: sent.Bytes()}
 	if len(p.input) == 0 {
 		return p, nil
 	}
-	return p, p.scanEntries()
+	end, err := p.scanEntries()
+	if _, isRefusal := errors.AsType[*Error](err); isRefusal && sent.endsOddly {
+		return nil, errChecksum
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case sent.endsOddly:
+		return p, p.checkTrailerAt(end)
+	case end != int64(len(p.input)-p.Hash.Size()):
+		return nil, refuse("the pack has data after its last object")
+	}
+	return p, nil
 }
 
-func (p *sentPack) scanEntries() error {
+func (p *sentPack) checkTrailerAt(end int64) error {
+	sum := p.Hash.New()
+	if _, err := cost.Writer(p.ctx, sum).Write(p.input[:end]); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(p.input[end:], sum.Sum(nil)) {
+		return errChecksum
+	}
+	return nil
+}
+
+// scanEntries returns where the last one ends.
+func (p *sentPack) scanEntries() (end int64, _ error) {
 	count := int(binary.BigEndian.Uint32(p.input[len(pack.Signature):]))
 	if err := p.allocate(count); err != nil {
-		return err
+		return 0, err
 	}
 	offset := int64(pack.HeaderBytes)
 	for i := range count {
 		if err := p.step("Scanning objects", i, count); err != nil {
-			return err
+			return 0, err
 		}
 		if err := p.scanEntry(i, offset); err != nil {
-			return err
+			return 0, err
 		}
 		offset = p.entries[i].end
 	}
-	if offset != int64(len(p.input)-p.Hash.Size()) {
-		return refuse("the pack has data after its last object")
-	}
-	return nil
+	return offset, nil
 }
 
 func (p *sentPack) allocate(count int) (err error) {

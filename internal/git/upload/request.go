@@ -214,7 +214,7 @@ func (r *Request) CheckHash(h git.Hash) error {
 
 // addID adds an id to one of the request's lists.
 func (r *Request) addID(list *[]git.ID, text []byte) error {
-	id, err := git.ParseID(text)
+	id, err := git.ParseID(bytes.TrimRight(text, " ")) // Git's server allows that.
 	if err != nil {
 		return err
 	}

@@ -87,6 +87,7 @@ func (s *State) keepDeleted(e *Entry, withholdsLast bool) {
 			ObjectHash:     s.ObjectHash,
 			OpenHash:       s.OpenHash,
 			WithholdsLast:  withholdsLast,
+			Haves:          s.Recent.haves(e.Format),
 		},
 	})
 	s.Log.Banned = s.Log.Banned.OfName()

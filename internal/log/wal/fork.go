@@ -68,6 +68,8 @@ type Fork struct {
 	Leftovers Leftovers `cbor:"1200,keyasint,omitzero"`
 	// WithholdsLast, from format 10 on, is for an undelete. The last of Packs becomes [Facts.Withheld].
 	WithholdsLast bool `cbor:"1313,keyasint,omitempty"`
+	// Haves, from format 10 on, is for an undelete.
+	Haves Haves `cbor:"1470,keyasint,omitzero"`
 }
 
 // listed counts the packs that become the list.
@@ -141,6 +143,7 @@ func (f *Fork) apply(s *State, e *Entry) (Verdict, error) {
 		}
 		s.Gate.Reports = f.Reports
 		s.Dropped.From = f.DroppedFrom
+		s.Recent.restoreHaves(f.Haves)
 		s.Restores.Made, s.Restores.Backup = min(f.Restored, s.Position), f.Backup
 	}
 	event := Event{Kind: kind}
