@@ -92,7 +92,6 @@ A far fetch pays for its smaller pack once, and the deltas are then remembered. 
 ## Still over the target
 
 - A file of over 32 MiB is sent whole.
-- `tree:N` with N above zero gets no thin pack.
 - A file that does not compress is sent whole where storage has ended its chain of deltas, if Git pushed it.
 - Similar files at different paths share nothing in a clone, a deepening or a far fetch, unless they are stored as deltas.
 - A copied file [may be sent again](../bugs/open/cheap-copies-sent-again.md), and `--deepen` in protocol v0 brings all that a plain fetch would.

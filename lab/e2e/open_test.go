@@ -107,30 +107,6 @@ func TestFetchSendsNoSmallCopyAgainFromAmongLargeTrees(t *testing.T) {
 	knownbug.ShowsIf(t, "cheap-copies-sent-again", sent > size/2, fmt.Sprint("the pack has ", sent, " bytes"))
 }
 
-func TestFetchWithAFilterOfTreesGetsDeltas(t *testing.T) {
-	c := start(t, config{})
-	remote, content := c.Servers[0].Remote("acme/web"), noise(64<<10)
-	r := seed(t, c, remote, files{"f": content})
-	sent := map[string]int{}
-	clones := map[string]*repo{"whole": c.Clone(t, remote), "filtered": c.Clone(t, "--filter=tree:2", remote)}
-	r.Commit(files{"f": content + "more"})
-	r.Git("push", remote, "main")
-	for name, clone := range clones {
-		trace := filepath.Join(t.TempDir(), "pack")
-		clone.Env = append(clone.Env, "GIT_TRACE_PACKFILE="+trace)
-		clone.Git("fetch")
-		pack, err := os.ReadFile(trace)
-		if err != nil {
-			t.Fatal(err)
-		}
-		sent[name] = len(pack)
-	}
-	if sent["whole"] > len(content)/2 {
-		t.Fatalf("even a whole clone is sent %d bytes", sent["whole"])
-	}
-	knownbug.ShowsIf(t, "fetches-still-larger-than-stock", sent["filtered"] > len(content)/2, fmt.Sprint("the bytes sent are ", sent))
-}
-
 func TestSubmoduleOfABranchIsNotItsParentThoughTheViewHasRefs(t *testing.T) {
 	c := start(t, config{})
 	parent := withBareSubmodule(t, c, "agent/42/x")

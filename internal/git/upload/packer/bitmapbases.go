@@ -204,5 +204,8 @@ func (p *bitmapPlanner) passesFilter(at place) bool {
 		return true
 	}
 	object, err := p.places.At(at)
+	if p.nearTop != nil && p.nearTop.Has(at) {
+		return err == nil && p.Filter.passes(object.Type, object.Size)
+	}
 	return err == nil && p.Filter.keeps(object.Type, object.Size)
 }

@@ -41,6 +41,8 @@ type bitmapPlanner struct {
 	wholeTrees, edges []git.ID
 	// held is all that is under the client's nearest trees, if the snapshot pack could tell. Those are then not marked.
 	held idList
+	// nearTop is what a filter of depth passes of those trees. It is nil unless that can give a base.
+	nearTop history.Bitmap
 }
 
 func (j *job) bitmapPlan() (*bitmapPlan, error) {
@@ -99,6 +101,9 @@ func (p *bitmapPlanner) reserve() error {
 	const step = 64 << 10
 	bytes := p.places.Len()*6/8 + 2*git.MaxIDBytes*(len(p.wholeTrees)+len(p.edges)) + 3*p.versions.heapBytes() + parsedCommitBytes*len(p.parsed)
 	bytes += listedIDBytes * cap(p.held.ids)
+	if p.Filter.depth > 0 {
+		bytes += p.places.Len() / 8
+	}
 	return cost.Of(p.ctx).Reserve(planning, int64(bytes/step+1)*step)
 }
 
@@ -245,7 +250,11 @@ func (p *bitmapPlanner) markWholeTrees() error {
 	m.bitmap = slices.Clone(p.clientHas)
 	if p.Filter.depth > 0 {
 		m.depthLimit, m.depths = int(min(p.Filter.depth, math.MaxInt32)), map[git.ID]int{}
-	} else if !p.isFullClone() {
+		if err == nil && p.Thin && len(trees) > 0 {
+			err = p.markNearTop(trees, m.depthLimit)
+		}
+	}
+	if !p.isFullClone() {
 		m.marked = p.addVersion
 	}
 	for i := 0; i < len(p.wholeTrees) && err == nil; i++ {
@@ -258,6 +267,15 @@ func (p *bitmapPlanner) markWholeTrees() error {
 	}
 	p.send.Add(m.bitmap)
 	return cmp.Or(err, p.markHeld())
+}
+
+func (p *bitmapPlanner) markNearTop(trees []git.ID, depth int) (err error) {
+	p.nearTop = history.NewBitmap(p.places.Len())
+	m := &marker{job: p.job, places: p.places, bitmap: p.nearTop, held: &idList{}, depthLimit: depth, depths: map[git.ID]int{}}
+	for i := 0; i < len(trees) && err == nil; i++ {
+		err = m.markTree(trees[i])
+	}
+	return err
 }
 
 func (p *bitmapPlanner) addVersion(at place, like git.ID) error {
