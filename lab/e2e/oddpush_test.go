@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -30,7 +29,8 @@ func TestOddPacksAreTakenAsByStockGit(t *testing.T) {
 		"twice":         {tip.String(), bytes.Repeat(whole, 2)},
 		"no-empty-tree": {bare, r.Pipe([]byte(bare+"\n"), "pack-objects", "-q", "--stdout")},
 	} {
-		body := pushBody(odd.pack, fmt.Sprint(zero, " ", odd.tip, " refs/heads/main"))
+		command := pktline.Appendf(nil, "%s %s refs/heads/main\x00report-status object-format=%v", zero, odd.tip, hashtest.Hash)
+		body := append(append(command, pktline.Flush...), odd.pack...)
 		stock := c.Init(t)
 		stock.Git("config", "receive.denyCurrentBranch", "ignore")
 		answer, err := stock.Try(body, "receive-pack", "--stateless-rpc", ".")
