@@ -45,7 +45,7 @@ var dutyRows = map[string]dutyRow{
 		f.propose(repo)
 		return func() bool { return f.succeeds("POST", repo+"/merges", `{"source": "topic", "target": "main"}`) }
 	}},
-	"waiting landings and queues": {[]string{"server/webhook/service.go", "server/webhook/patrol.go", "server/webhook/recover.go"}, func(f *dutyFleet, repo string) func() bool {
+	"waiting landings and queues": {[]string{"server/webhook/service.go", "server/webhook/landings.go", "server/webhook/patrol.go", "server/webhook/recover.go"}, func(f *dutyFleet, repo string) func() bool {
 		id := f.propose(repo)
 		f.do("PATCH", repo+"/settings", `{"protections": [{"pattern": "main", "required_checks": [{"name": "ci"}]}]}`)
 		f.do("POST", repo+"/merges", `{"source": "topic", "target": "main", "wait_for_checks": true}`)

@@ -30,7 +30,7 @@ Three checks of 30 minutes found 13 bugs, and the fixes had caused eleven, in wh
 | 98068696, a push waits for its rate | The waiting pushes [got others refused](../bugs/fixed/limited-push-is-never-retried.md). |
 | c5a0bbd2, more room for versions of a large file | Found by CI. [A few kilobytes could store a gigabyte.](../bugs/open/large-versions-find-no-disk.md) |
 
-A last check, of ten minutes on three cores, tried fbe79f28, 82a7832e, cb43ed43 and e6cbf0be. It found [one more bug](../bugs/open/server-that-fails-one-owner-stops-its-landings.md), which 82a7832e had caused.
+A last check, of ten minutes on three cores, tried fbe79f28, 82a7832e, cb43ed43 and e6cbf0be. It found [one more bug](../bugs/fixed/server-that-fails-one-owner-stops-its-landings.md), which 82a7832e had caused.
 It only read 8465b92c, 8a52987c and 548c8336, and reran their scripts. **These have had no check of their own:** 70a24a33, 0621d588, 57f8ada4, f76ec58c, and the order of an LFS refusal and an outage. Nor did any check see `/readyz` fail for a server that lags.
 
 ### Tests that were changed

@@ -30,8 +30,9 @@ import (
 const (
 	trialCall = "store-trial"
 
-	// A trial has trialTime. The one that sends a server aside has twice that, so that a store which is slow for all sends none.
+	// A trial has trialTime. Those that send a server aside or bring it back have asideTime, so that a store which is slow for all keeps none out.
 	trialTime = 3 * time.Second
+	asideTime = 2 * trialTime
 	// Failures are looked for, in memory, once in lookGap. After a trial the next look waits for restTime.
 	lookGap  = time.Second
 	restTime = 5 * time.Second
@@ -95,16 +96,17 @@ func (f *Fitness) watch() {
 
 // judge tries before and after the peers do, so that an outage for all cannot begin or end in a way that singles this server out.
 func (f *Fitness) judge() {
-	if f.shareTrial() == nil {
-		if f.aside.Swap(false) {
+	if f.aside.Load() {
+		if f.try(asideTime) == nil {
+			f.aside.Store(false)
 			f.log.Info("storage serves this server again, so it takes back its work")
 		}
 		return
 	}
-	if f.aside.Load() || !f.anyPeerPasses() {
+	if f.shareTrial() == nil || !f.anyPeerPasses() {
 		return
 	}
-	if err := f.try(2 * trialTime); err != nil && f.ctx.Err() == nil {
+	if err := f.try(asideTime); err != nil && f.ctx.Err() == nil {
 		f.aside.Store(true)
 		f.log.Error("storage fails this server and serves others, so they take over its work", "error", err)
 	}

@@ -145,6 +145,7 @@ func New(config Config) *Service {
 		return nil, err
 	})
 	config.Peers.Handle(checkCall, s.checkForPeer)
+	config.Peers.Handle(passCall, s.landForPeer)
 	s.work.Go(s.recoverWork)
 	s.work.Go(s.keepPatrolling)
 	return s

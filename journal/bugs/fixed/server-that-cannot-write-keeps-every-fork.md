@@ -11,6 +11,6 @@
 - **Weighed:** Leaving without asking a peer is simpler. But in a store that is full for all, every server would then rank only itself, and all would be rivals when it had room again.
   Failing `/readyz` too would send all reads to the few sound servers, though the others can serve them. The age counter needed nothing, since any server raises one that has been left.
 - **Cost:** Nothing until a call has failed. Then six small calls in 6 s at most, and as many for a peer that asks.
-- **Limits:** A fault of one server that spares the trial's keys, such as one of a single owner's prefix, moves no work. Servers of format 9 neither stand aside nor answer the question.
+- **Limits:** A fault of one server that spares the trial's keys, such as one of a single owner's prefix, moves [only waiting landings](server-that-fails-one-owner-stops-its-landings.md). Servers of format 9 neither stand aside nor answer the question.
 - **Test:** `TestEveryDutyPassesToTheOneServerThatTheStoreServes`, `TestEveryUseOfTheRanksIsAmongTheDuties` and `TestNoServerLeavesTheRanksWhenTheStoreFailsAllAlike` in `server`.
   `TestPassedChangeLandsThoughTheFirstServerCannotWrite` ran on mock peers whose ranks cannot change. It now runs on whole servers, allows two minutes and not ten, and fails without the fix.
