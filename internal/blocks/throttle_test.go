@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -241,20 +242,89 @@ func scanUnderALimit(t *testing.T, attempts, refused *atomic.Int64) {
 	})
 }
 
+// The prefix answers other keys meanwhile, or was already refusing most reads. So it is overloaded, and not out.
 func TestThrottledReadWaitsLongButNotForEver(t *testing.T) {
 	for _, answering := range []bool{true, false} {
 		for refusedFor, outlasts := range map[time.Duration]bool{50 * time.Second: true, 2 * time.Minute: false} {
 			inWorld(t, 1, func(t *testing.T, w *world, s *server) {
-				unlucky, begun := w.put(blockBytes, blockBytes), time.Now()
-				w.throttle(func(key string) bool { return key != unlucky.link.Key || time.Since(begun) > refusedFor })
+				unlucky, other := w.put(blockBytes, blockBytes), w.put(1, bucket.ChunkBytes).link
+				var (
+					begun    time.Time
+					attempts atomic.Int64
+				)
+				w.throttle(func(key string) bool {
+					if key == other.Key {
+						return attempts.Add(1)%10 == 0
+					}
+					return key != unlucky.link.Key || time.Since(begun) > refusedFor
+				})
 				if answering {
 					defer s.scanning(1)()
 				}
+				for !answering && attempts.Load() < 50 {
+					must(s.Read(t.Context(), other, Route{}))
+				}
+				begun = time.Now()
 				if err := s.open(unlucky).read(t.Context(), 0, 1); (err == nil) != outlasts || (err != nil && !errors.Is(err, bucket.ErrUnavailable)) {
 					t.Errorf("refused for %v, while others are answered: %v; the read ended with %v", refusedFor, answering, err)
 				}
 			})
 		}
+	}
+}
+
+func TestBulkReadsOfAPrefixThatFallsSilentEndAsInAnyOutage(t *testing.T) {
+	for _, keys := range []int{1, 2, 4, 6, 50} {
+		for refusedFor, outlasts := range map[time.Duration]bool{5 * time.Second: true, time.Hour: false} {
+			inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+				var attempts atomic.Int64
+				begun := time.Now()
+				w.throttle(func(string) bool { return (keys == 50 && attempts.Add(1) == 5) || time.Since(begun) > refusedFor })
+				var (
+					reads  sync.WaitGroup
+					failed atomic.Int64
+				)
+				for range keys {
+					file := s.open(w.put(blockBytes, blockBytes))
+					reads.Go(func() {
+						if file.read(t.Context(), 0, 1) != nil {
+							failed.Add(1)
+						}
+					})
+				}
+				reads.Wait()
+				if (failed.Load() == 0) != outlasts || (!outlasts && time.Since(begun) > 12*time.Second) {
+					t.Errorf("refused for %v: %d of %d reads failed, in %v", refusedFor, failed.Load(), keys, time.Since(begun))
+				}
+			})
+		}
+	}
+}
+
+// Refusals that all come in one moment, as a cold server's first reads meet them, do not show an outage.
+func TestBulkReadsOutlastAStoreThatRefusesNineInTen(t *testing.T) {
+	for seed := range uint64(20) {
+		inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+			var (
+				mu    sync.Mutex
+				reads sync.WaitGroup
+			)
+			luck, begun := rand.New(rand.NewPCG(seed, 0)), time.Now()
+			w.throttle(func(string) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				return time.Since(begun) > 12*time.Second || (time.Since(begun) > time.Second && luck.IntN(10) == 0)
+			})
+			for range 1 + 100*(seed%2) {
+				link := w.put(1, bucket.ChunkBytes).link
+				reads.Go(func() {
+					if _, err := s.Read(bucket.WithCaller(t.Context(), bucket.Bulk), link, Route{}); err != nil {
+						t.Errorf("seed %d: %v", seed, err)
+					}
+				})
+			}
+			reads.Wait()
+		})
 	}
 }
 

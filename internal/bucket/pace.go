@@ -63,7 +63,8 @@ type Turn struct {
 	// granted says that its line has let it through, and it has sent nothing since.
 	granted  bool
 	refusals int
-	hopeless bool
+	// hopeless and mayBeOutage are what its last refusal showed.
+	hopeless, mayBeOutage bool
 }
 
 // Pace calls try until that returns anything but [ErrPutOff], and waits in line between the calls.
@@ -102,7 +103,7 @@ func (m *Monitor) Pace(ctx context.Context, key string, p Priority, try func(*Tu
 
 func (t *Turn) pause() time.Duration {
 	most := maxPause
-	if t.place.priority == Urgent {
+	if t.place.priority == Urgent || t.mayBeOutage {
 		most = maxUrgentPause
 	}
 	return min(time.Duration(t.refusals)*pauseStep, most)
@@ -120,9 +121,9 @@ func (t *Turn) ReadAt(ctx context.Context, dst []byte, offset int64, opts ...Opt
 	switch {
 	case errors.Is(err, ErrPutOff):
 		t.refusals++
-		t.hopeless = throttles.refused(t.key, &t.place, time.Since(begun))
+		t.hopeless, t.mayBeOutage = throttles.refused(t.key, &t.place, time.Since(begun))
 	case IsAnswer(err):
-		throttles.answered(t.key)
+		throttles.answered(t.key, begun)
 	}
 	return err
 }

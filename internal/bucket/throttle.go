@@ -30,6 +30,9 @@ const (
 	urgentRefusals = 32
 	deadRefusals   = 96
 	deadTime       = time.Minute
+	// One that was answering most reads, and has then refused oddRefusals in a row, may be out and not overloaded.
+	// Its bulk reads go as fast as urgent ones until deadRefusals and [GiveUpAfter] have shown that, and then give up.
+	oddRefusals = 8
 	// A store can also throttle one key. So one that is refused apartRefusals times in a row is paced
 	// apart, as if it were a prefix. A prefix has up to maxApartKeys such keys, and counts for up to maxCountedKeys.
 	apartRefusals  = 16
@@ -56,12 +59,35 @@ type throttle struct {
 	timer *time.Timer
 
 	// byKey has the refusals of each key since its last answer. It is nil for a key that is paced apart.
-	byKey       map[string]int
-	lastRefusal time.Time
+	byKey map[string]int
+
+	firstRefusal, lastRefusal time.Time
 	// streak counts the refusals since silentSince, which is the time of the last answer, or else of the first refusal.
 	streak      int
 	silentSince time.Time
 	hasAnswered bool
+
+	// whole is the prefix's throttle, which is this one unless its key is paced apart.
+	whole *throttle
+	// silence is kept only there.
+	silence silence
+}
+
+// A silence is the refusals since a prefix last answered for any key, paced apart or not.
+type silence struct {
+	refusals int
+	since    time.Time
+	// overloaded says that most reads were already being refused when it began.
+	overloaded bool
+}
+
+// mayBeOutage holds even after deadRefusals, since all of those may have come in one moment.
+func (s silence) mayBeOutage() bool {
+	return !s.overloaded && s.refusals >= oddRefusals && !s.isOutage()
+}
+
+func (s silence) isOutage() bool {
+	return !s.overloaded && s.refusals >= deadRefusals && time.Since(s.since) >= GiveUpAfter
 }
 
 // A line lets one read through in each gap. Each caller has one place in a round.
@@ -103,6 +129,8 @@ func (t *throttle) gap(p Priority) time.Duration {
 	gap := time.Duration(float64(t.roundTrip/2) * odds * odds * odds)
 	if p == Urgent {
 		gap = min(gap/urgentFactor, maxUrgentGap)
+	} else if t.whole.silence.mayBeOutage() {
+		gap = min(gap, maxUrgentGap)
 	}
 	return min(gap, maxGap).Truncate(minGap)
 }
@@ -122,7 +150,8 @@ func (t *throttle) isHopeless(p *place) bool {
 	if p.priority == Urgent && !t.hasAnswered {
 		patience, refusals = GiveUpAfter, urgentRefusals
 	}
-	return t.streak >= refusals && time.Since(t.silentSince) >= patience && time.Since(p.begun) >= GiveUpAfter
+	isDead := t.whole.silence.isOutage() || (t.streak >= refusals && time.Since(t.silentSince) >= patience)
+	return isDead && time.Since(p.begun) >= GiveUpAfter
 }
 
 // with calls f under the lock if a key's prefix is being throttled, and then lets through whose turn it is.
@@ -225,18 +254,20 @@ func (ts *throttles) giveBack(key string, p Priority) {
 	ts.with(key, func(t *throttle) { t.lines[p].last = time.Time{} })
 }
 
-func (ts *throttles) answered(key string) {
+func (ts *throttles) answered(key string, sent time.Time) {
 	ts.with(key, func(t *throttle) {
 		t.share -= t.share / shareReads
 		t.streak = 0
 		delete(t.byKey, key)
 		t.silentSince = time.Now()
 		t.hasAnswered = true
+		// A read that was under way when the refusals began does not show that the store still answers.
+		t.whole.silence = silence{overloaded: t.share > 0.5 && sent.After(t.whole.firstRefusal)}
 	})
 }
 
-// refused reports whether the read is to give up.
-func (ts *throttles) refused(key string, p *place, took time.Duration) (hopeless bool) {
+// refused reports whether the read is to give up, and otherwise whether its prefix may be out.
+func (ts *throttles) refused(key string, p *place, took time.Duration) (hopeless, mayBeOutage bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	t := ts.blamedLocked(key)
@@ -244,12 +275,20 @@ func (ts *throttles) refused(key string, p *place, took time.Duration) (hopeless
 	t.roundTrip += (min(max(took, minRoundTrip), maxGap) - t.roundTrip) / 8
 	t.lastRefusal = time.Now()
 	t.streak++
-	if t.streak >= urgentRefusals {
+	t.whole.lastRefusal = t.lastRefusal // It must go on hearing of the other keys' answers.
+	silence := &t.whole.silence
+	if silence.refusals == 0 {
+		silence.since = t.lastRefusal
+	}
+	silence.refusals++
+	if t.streak >= urgentRefusals || silence.isOutage() {
 		t.lines[Bulk].turnAway(t.isHopeless)
 		t.lines[Urgent].turnAway(t.isHopeless)
 	}
 	t.serveLocked()
-	return t.isHopeless(p)
+	// As when all storage is down, a request's next read has only a moment, so that two in a row end in time.
+	hopeless = t.isHopeless(p) || (silence.isOutage() && time.Since(p.begun) >= graceTicks*tick)
+	return hopeless, silence.mayBeOutage()
 }
 
 // blamedLocked returns the throttle that a key's refusal counts towards.
@@ -267,6 +306,7 @@ func (ts *throttles) blamedLocked(key string) *throttle {
 	}
 	delete(t.byKey, key)
 	own := ts.ofLocked(key)
+	own.whole = t
 	own.share = t.share
 	own.roundTrip = t.roundTrip
 	own.streak = apartRefusals
@@ -291,7 +331,8 @@ func (ts *throttles) ofLocked(prefix string) *throttle {
 	if t := ts.byPrefix[prefix]; t != nil {
 		return t
 	}
-	t := &throttle{roundTrip: minRoundTrip, silentSince: time.Now()}
+	t := &throttle{roundTrip: minRoundTrip, firstRefusal: time.Now(), silentSince: time.Now()}
+	t.whole = t
 	for p := range priorities {
 		t.lines[p].counts = map[*caller]int{}
 	}

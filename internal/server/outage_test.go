@@ -16,7 +16,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/base/long"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucket/retry"
@@ -119,8 +118,6 @@ func (s *outageScene) endure(part storePart, how failure) {
 		// If it cannot tell which servers there are, it waits until any would have heard.
 	case s.row.effect == maintains && end == succeeded && s.method == http.MethodPost:
 		// A job that gets on may take any time.
-	case how == throttled && !part.writes && strings.HasSuffix(s.row.target, "/verify") && took <= limit+time.Minute:
-		// That is open: see TestThrottledBulkReadEndsInTime.
 	case took > limit:
 		s.Errorf("it %s after %v: %.300s", end, took, text)
 	}
@@ -199,7 +196,9 @@ func TestThrottledBulkReadEndsInTime(t *testing.T) {
 		s.driver.suffer(storePart{"data/", false}.failing(throttled))
 		_, took, _ = s.request()
 	})
-	knownbug.ShowsIf(t, "throttled-read-waits-a-minute", took > promptRefusal, fmt.Sprint("it ends after ", took))
+	if took > promptRefusal {
+		t.Errorf("it ends after %v", took)
+	}
 }
 
 // Each swap that a request makes hangs in its turn.

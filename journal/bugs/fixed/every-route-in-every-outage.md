@@ -16,5 +16,5 @@
   | an LFS upload | held writes of `index/` | | An unknown outcome had the words of a refusal. | It says so, with the code `unknown_outcome`. The status stays 503, which git-lfs repeats. |
 
 - **Cost:** A request whose first verdict takes over 5 s on a store that had been quick has only the rest of 12 s for each later wait.
-- **Not held to 15 s:** A job that is getting on. A shared hook, which waits 30 s if it cannot tell which servers there are, as the manual says. And [a bulk read that is throttled](../open/throttled-read-waits-a-minute.md), which is open.
+- **Not held to 15 s:** A job that is getting on. A shared hook, which waits 30 s if it cannot tell which servers there are, as the manual says. A bulk read that is throttled was not either, [until later](throttled-read-waits-a-minute.md).
 - **Test:** `TestEveryRouteEndsInTimeAndTrulyInEveryOutage` in `server`.
