@@ -21,15 +21,20 @@ const (
 type budgetKey struct{}
 
 type budget struct {
+	begun time.Time
+
 	mu    sync.Mutex
 	spent time.Duration
+	// outlasted is the time of an outage that seemed to have ended. It is paid for if a wait fails soon after outlastedAt.
+	outlasted   time.Duration
+	outlastedAt time.Time
 	// through is the end of the last failed wait. Waits that overlap are paid for once.
 	through time.Time
 }
 
 // WithBudget gives a request, or a piece of work for which requests wait, its own budget for waits that fail.
 func WithBudget(ctx context.Context) context.Context {
-	return context.WithValue(ctx, budgetKey{}, new(budget))
+	return context.WithValue(ctx, budgetKey{}, &budget{begun: time.Now()})
 }
 
 // WithoutBudget is for a long job of many parts, of which one must not fail because another has.
@@ -52,9 +57,12 @@ func Spend(ctx context.Context, begun time.Time, err error) {
 	if begun.Sub(b.through) > refillAfter {
 		b.spent = 0
 	}
+	if begun.Sub(b.outlastedAt) <= refillAfter {
+		b.spent += b.outlasted
+	}
 	now := time.Now()
 	b.spent += min(now.Sub(begun), now.Sub(b.through))
-	b.through = now
+	b.through, b.outlasted = now, 0
 }
 
 // SpendOver is [Spend] for a wait on others' small calls. If that has outlasted a limit, one of them has failed, however it has ended.

@@ -66,6 +66,7 @@ type Monitor struct {
 	throttles throttles
 	backlog   backlog
 	failures  atomic.Int64
+	past      atomic.Pointer[pastOutage]
 
 	mu    sync.Mutex
 	waits map[*wait]struct{}
@@ -98,8 +99,8 @@ var _ Bucket = (*Monitor)(nil)
 
 type wait struct {
 	ticks int
-	// mostTicks, unless zero, is what the request's budget allows.
-	mostTicks int
+	// mostTicks, unless zero, is what the request's budget allows. So is writeTicks, while there is a [pastOutage].
+	mostTicks, writeTicks int
 	// cancel is nil for a request that only wants storage watched.
 	cancel context.CancelCauseFunc
 }
@@ -138,9 +139,13 @@ func (m *Monitor) Watch() (done func()) { return m.add(new(wait)) }
 // Wait returns a context for a wait that depends on storage. It ends, with the
 // cause [ErrUnavailable], if storage is down or the budget of ctx runs out. The request gives its processor back.
 func (m *Monitor) Wait(ctx context.Context) (_ context.Context, done func()) {
+	return m.waitUpTo(ctx, 0)
+}
+
+func (m *Monitor) waitUpTo(ctx context.Context, writeTicks int) (_ context.Context, done func()) {
 	cost.Of(ctx).Pause()
 	ctx, cancel := context.WithCancelCause(ctx)
-	remove := m.add(&wait{cancel: cancel, mostTicks: ticksLeft(ctx)})
+	remove := m.add(&wait{cancel: cancel, mostTicks: ticksLeft(ctx), writeTicks: writeTicks})
 	return ctx, func() {
 		remove()
 		cancel(nil)
@@ -203,7 +208,7 @@ func (m *Monitor) tick() {
 	}
 	for w := range m.waits {
 		w.ticks++
-		isSpent := w.mostTicks > 0 && w.ticks > w.mostTicks
+		isSpent := (w.mostTicks > 0 && w.ticks > w.mostTicks) || (w.writeTicks > 0 && w.ticks > w.writeTicks && m.past.Load() != nil)
 		if w.cancel != nil && (isSpent || (down && w.ticks >= graceTicks)) {
 			w.cancel(ErrUnavailable)
 		}
@@ -251,6 +256,7 @@ func (m *Monitor) note(err error) {
 	case IsAnswer(err):
 		m.answered = time.Now()
 		m.lastAnswer = m.answered
+		m.noteOutlastedLocked()
 		m.forgetSilenceLocked()
 	case errors.Is(err, ErrPutOff): // That was one attempt, and the read goes on.
 	case !errors.Is(err, context.Canceled): // A caller that leaves says nothing of the store.
@@ -359,7 +365,11 @@ func (m *Monitor) AfterSilence(f func()) (stop func()) {
 }
 
 // call makes one call of the inner Bucket, unless storage is down and stays so.
-func (m *Monitor) call(ctx context.Context, name, key string, send func(context.Context) error) (err error) {
+func (m *Monitor) call(ctx context.Context, name, key string, send func(context.Context) error) error {
+	return m.callUpTo(ctx, name, key, 0, send)
+}
+
+func (m *Monitor) callUpTo(ctx context.Context, name, key string, writeTicks int, send func(context.Context) error) (err error) {
 	guard.GrowStack()
 	timed := phase.BeginCall(ctx, phase.OnBucket, name, key)
 	defer func() {
@@ -369,7 +379,7 @@ func (m *Monitor) call(ctx context.Context, name, key string, send func(context.
 			timed.End(err)
 		}
 	}()
-	ctx, done := m.Wait(ctx)
+	ctx, done := m.waitUpTo(ctx, writeTicks)
 	defer done()
 	defer func(begun time.Time) { Spend(ctx, begun, err) }(time.Now())
 	m.mu.Lock()
@@ -426,12 +436,12 @@ func (m *Monitor) ReadAt(ctx context.Context, key string, dst []byte, offset int
 
 // Put implements Bucket.
 func (m *Monitor) Put(ctx context.Context, key string, body io.ReaderAt, size int64, opts ...Option) error {
-	return m.call(ctx, "store.put", key, func(ctx context.Context) error { return m.inner.Put(ctx, key, body, size, opts...) })
+	return m.write(ctx, "store.put", key, size, func(ctx context.Context) error { return m.inner.Put(ctx, key, body, size, opts...) })
 }
 
 // Swap implements Bucket.
 func (m *Monitor) Swap(ctx context.Context, key string, old Version, body []byte, opts ...Option) (version Version, err error) {
-	err = m.call(ctx, "store.swap", key, func(ctx context.Context) (err error) {
+	err = m.write(ctx, "store.swap", key, int64(len(body)), func(ctx context.Context) (err error) {
 		leave := m.backlog.enter(&m.backlog.swaps)
 		defer func() { leave(err) }()
 		version, err = m.inner.Swap(ctx, key, old, body, opts...)
@@ -454,7 +464,7 @@ func (m *Monitor) Delete(ctx context.Context, keys ...string) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return m.call(ctx, "store.delete", keys[0], func(ctx context.Context) error { return m.inner.Delete(ctx, keys...) })
+	return m.write(ctx, "store.delete", keys[0], 0, func(ctx context.Context) error { return m.inner.Delete(ctx, keys...) })
 }
 
 // Uploads implements Bucket.

@@ -33,6 +33,11 @@ func SwapSurely(ctx context.Context, b Bucket, key string, old Version, body []b
 	defer func(begun time.Time) { Spend(ctx, begun, err) }(time.Now())
 	ctx, done := Wait(ctx, b)
 	defer done()
+	if m, ok := b.(*Monitor); ok && len(body) <= smallWriteBytes {
+		var stop func()
+		ctx, stop = m.LimitWrite(ctx) // Each request that is sent again would have that time anew.
+		defer stop()
+	}
 	type answer struct {
 		version Version
 		err     error

@@ -46,7 +46,7 @@ var ErrForgotten = replica.Unknown(errors.New("the log has moved too far to tell
 func (p *Proposer) decide(ctx context.Context, proposal wal.Proposal) (_ wal.Verdict, err error) {
 	deciding, cancel := context.WithTimeout(ctx, decideTimeout+time.Duration(len(proposal.Bytes))*time.Second/slowBytesPerSecond)
 	defer cancel()
-	deciding, stop := p.set.storage.Wait(deciding) // Its waits share what is left of the request's budget.
+	deciding, stop := p.set.storage.WaitForWrite(deciding) // Its waits share what is left of the request's budget.
 	defer stop()
 	defer func(begun time.Time) {
 		if err != nil && (errors.Is(err, bucket.ErrUnavailable) || time.Since(begun) >= decideTimeout/2) {

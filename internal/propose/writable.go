@@ -134,6 +134,7 @@ func (s *Set) CheckWritable(ctx context.Context, repo wal.Repo) (err error) {
 
 // WhileWritable is for a wait on others' writes to a repository, which may rightly be long. Its context ends if a trial fails.
 func (s *Set) WhileWritable(ctx context.Context, repo wal.Repo) (_ context.Context, done func()) {
+	ctx, stop := s.LimitWrite(ctx) // The first trial that passes lifts that limit.
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		for begun, gap := time.Now(), trialGap/2; clock.Sleep(ctx, gap); gap = trialGap {
@@ -143,7 +144,15 @@ func (s *Set) WhileWritable(ctx context.Context, repo wal.Repo) (_ context.Conte
 			}
 		}
 	}()
-	return ctx, func() { cancel(nil) }
+	return ctx, func() {
+		cancel(nil)
+		stop()
+	}
+}
+
+// LimitWrite is [bucket.Monitor.LimitWrite].
+func (s *Set) LimitWrite(ctx context.Context) (_ context.Context, done func()) {
+	return s.storage.LimitWrite(ctx)
 }
 
 // shareTrial waits for the trial of a repository's keys, which outlives any one caller.
@@ -157,7 +166,7 @@ func (s *Set) shareTrial(ctx context.Context, repo wal.Repo, try func(context.Co
 		}
 		return nil, err
 	})
-	ctx, done := s.storage.Wait(ctx)
+	ctx, done := s.storage.WaitForWrite(ctx)
 	defer done()
 	select {
 	case result := <-trial:

@@ -20,7 +20,6 @@ import (
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/bucket/retry"
 	"kedge.dev/kedge/internal/log/wal"
-	"kedge.dev/kedge/internal/server/revocation"
 )
 
 // These tests send the request of each of doorRows to a server whose store is failing, under a fake clock.
@@ -112,15 +111,7 @@ func (s *outageScene) endure(part storePart, how failure) {
 	before := s.effects()
 	s.driver.suffer(part.failing(how))
 	begun := time.Now()
-	end, took, text := s.request()
-	switch limit := promptRefusal; {
-	case s.method+" "+s.row.target == "POST /api/v1/hooks" && end == succeeded && took <= limit+revocation.MaxAge:
-		// If it cannot tell which servers there are, it waits until any would have heard.
-	case s.row.effect == maintains && end == succeeded && s.method == http.MethodPost:
-		// A job that gets on may take any time.
-	case took > limit:
-		s.Errorf("it %s after %v: %.300s", end, took, text)
-	}
+	end, text := s.requestInTime()
 	if part.writes && (s.row.effect == reads || s.row.effect == streams) && end != succeeded {
 		s.Errorf("a read %s, though only writes fail: %.300s", end, text)
 	}
@@ -140,11 +131,7 @@ func (s *outageScene) endure(part storePart, how failure) {
 	}
 }
 
-func TestEveryRouteEndsInTimeAndTrulyInEveryOutage(t *testing.T) {
-	long.Test(t)
-	if testing.Short() {
-		t.Skip("stages thousands of outages")
-	}
+func outageRows(t *testing.T) map[string]doorRow {
 	rows := maps.Clone(moreDoorRows)
 	for _, route := range Routes() {
 		row, ok := doorRows[route]
@@ -154,7 +141,15 @@ func TestEveryRouteEndsInTimeAndTrulyInEveryOutage(t *testing.T) {
 			rows[route] = row
 		}
 	}
-	for route, row := range rows {
+	return rows
+}
+
+func TestEveryRouteEndsInTimeAndTrulyInEveryOutage(t *testing.T) {
+	long.Test(t)
+	if testing.Short() {
+		t.Skip("stages thousands of outages")
+	}
+	for route, row := range outageRows(t) {
 		for _, warmth := range []string{"cold", "warm"} {
 			t.Run(strings.ReplaceAll(route, "/", "|")+"/"+warmth, func(t *testing.T) {
 				t.Parallel()

@@ -149,6 +149,8 @@ func (l *Lander) send(ctx context.Context, o *order) (*wal.Receipt, error) {
 	cost.Of(ctx).Pause()
 	ctx, cancel := context.WithTimeout(cost.With(ctx, cost.Free{}), answerTimeout)
 	defer cancel()
+	ctx, done := l.Replicas.LimitWrite(ctx)
+	defer done()
 	r := l.Replicas.Open(o.Repo)
 	defer r.Close()
 	var tried []cluster.Member
