@@ -246,14 +246,13 @@
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
 1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
-1. [A server that cannot write one owner's keys keeps that owner's waiting landings](bugs/open/server-that-fails-one-owner-stops-its-landings.md)
+1. [A server that cannot write one owner's keys keeps that owner's forks, sweeps and webhooks](bugs/open/server-that-fails-one-owner-keeps-its-upkeep.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md) (partly fixed)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
-1. [A clone waits a minute for a store that throttles every read](bugs/open/throttled-read-waits-a-minute.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)
 
 #### Test
@@ -1034,6 +1033,7 @@
 1. [One tenant's failing keys got every other's changes refused](bugs/fixed/one-tenants-keys-refuse-others.md)
 1. [A repository's only idle tag could not be deleted](bugs/fixed/only-idle-tag-cannot-be-deleted.md)
 1. [Seven things misled an operator](bugs/fixed/operator-is-misled.md)
+1. [A change took 21 s to fail if the store came back only for reads](bugs/fixed/outage-that-ends-read-only-outlasts-15s.md)
 1. [An overload cut off pushes that were already logged](bugs/fixed/overload-cuts-off-logged-pushes.md)
 1. [During and just after an overload, the failover from a paused committer takes about 4 s](bugs/fixed/overload-slows-the-failover.md)
 1. [`owner delete` read all of an owner's logs in one silent request](bugs/fixed/owner-delete-scans-in-one-request.md)
@@ -1109,6 +1109,7 @@
 1. [A server that the store failed kept the work that fell to it by rank](bugs/fixed/server-that-cannot-write-keeps-every-fork.md)
 1. [A server that alone could not write started, and was ready](bugs/fixed/server-that-cannot-write-starts-and-is-ready.md)
 1. [A server that could not write stopped waiting landings](bugs/fixed/server-that-cannot-write-stops-queues.md)
+1. [A server that could not write one owner's keys kept that owner's waiting landings](bugs/fixed/server-that-fails-one-owner-stops-its-landings.md)
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A shallow fetch looked for copied files in only one of the client's branches](bugs/fixed/shallow-fetch-sends-copies-again.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
@@ -1153,6 +1154,7 @@
 1. [A requested sweep went on for minutes in a long outage](bugs/fixed/sweep-outlasts-an-outage.md)
 1. [During a sweep, a second long job of upkeep got no processor](bugs/fixed/sweep-starves-long-jobs.md)
 1. [A change for a thirty-third queue was dropped](bugs/fixed/thirty-third-queue-drops-a-change.md)
+1. [A clone waited a minute for a store that throttled every read](bugs/fixed/throttled-read-waits-a-minute.md)
 1. [Traces were sent by OTLP though the operator had named another exporter](bugs/fixed/traces-go-to-an-exporter-not-named.md)
 1. [A writer can push a tree that no client can check out](bugs/fixed/tree-that-cannot-be-checked-out.md)
 1. [Two copies of a deletion refused each other](bugs/fixed/twin-deletions-refuse-each-other.md)
