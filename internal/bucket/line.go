@@ -27,6 +27,7 @@ func (l *Line) Do(ctx context.Context, fn func() error) error {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
 	case <-ctx.Done():
+		Spend(ctx, begun, context.Cause(ctx))
 		return context.Cause(ctx)
 	}
 	if failure := l.failure.Load(); failure != before {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/wal"
 )
@@ -129,19 +128,18 @@ type sharedRead struct {
 	// users and begun, which counts reads, are under the lock.
 	users, begun int
 	// The rest belongs to whoever has the turn. It is the answer to the read with that number.
-	turn   chan struct{}
+	turn   *bucket.Line
 	number int
 	data   []byte
 	info   bucket.Info
 	err    error
 }
 
-func (s *sharedReads) get(ctx context.Context, b bucket.Bucket, key string) ([]byte, bucket.Info, error) {
-	cost.Of(ctx).Pause()
+func (s *sharedReads) get(ctx context.Context, b bucket.Bucket, key string) (data []byte, info bucket.Info, _ error) {
 	s.mu.Lock()
 	r := s.byKey[key]
 	if r == nil {
-		r = &sharedRead{turn: make(chan struct{}, 1)}
+		r = &sharedRead{turn: bucket.NewLine()}
 		s.byKey[key] = r
 	}
 	r.users++
@@ -155,22 +153,20 @@ func (s *sharedReads) get(ctx context.Context, b bucket.Bucket, key string) ([]b
 			delete(s.byKey, key)
 		}
 	}()
-	select {
-	case r.turn <- struct{}{}:
-		defer func() { <-r.turn }()
-	case <-ctx.Done():
-		return nil, bucket.Info{}, context.Cause(ctx)
-	}
-	if r.number > before {
-		return r.data, r.info, r.err
-	}
-	s.mu.Lock()
-	r.begun++
-	number := r.begun
-	s.mu.Unlock()
-	data, info, err := b.Get(ctx, key, bucket.Absent, bucket.Recognize(func([]byte) bool { return true })) // Each key has a nonce.
-	if ctx.Err() == nil {
-		r.number, r.data, r.info, r.err = number, data, info, err
-	}
+	err := r.turn.Do(ctx, func() (err error) {
+		if r.number > before {
+			data, info = r.data, r.info
+			return r.err
+		}
+		s.mu.Lock()
+		r.begun++
+		number := r.begun
+		s.mu.Unlock()
+		data, info, err = b.Get(ctx, key, bucket.Absent, bucket.Recognize(func([]byte) bool { return true })) // Each key has a nonce.
+		if ctx.Err() == nil {
+			r.number, r.data, r.info, r.err = number, data, info, err
+		}
+		return err
+	})
 	return data, info, err
 }

@@ -2,8 +2,11 @@ package fork
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
@@ -35,5 +38,27 @@ func TestSharedReadIsNoOlderThanItsCaller(t *testing.T) {
 		}
 		close(answered)
 		synctest.Wait()
+	})
+}
+
+func TestSharedReadsFailTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := buckettest.NewMemory()
+		store.Intercept(func(context.Context, buckettest.Call, func() error) error {
+			time.Sleep(bucket.GiveUpAfter)
+			return bucket.ErrUnavailable
+		})
+		reads := sharedReads{byKey: map[string]*sharedRead{}}
+		var readers sync.WaitGroup
+		for range 3 {
+			readers.Go(func() {
+				begun := time.Now()
+				if _, _, err := reads.get(t.Context(), store, "pin"); !errors.Is(err, bucket.ErrUnavailable) || time.Since(begun) > bucket.GiveUpAfter {
+					t.Errorf("got %v after %v; want the failure of the read that was under way", err, time.Since(begun))
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		readers.Wait()
 	})
 }
