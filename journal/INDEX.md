@@ -830,6 +830,7 @@
 1. [A large push waits for a disk that has just stalled](bugs/fixed/push-hangs-on-a-stalled-disk.md)
 1. [A writer's own push id made a server spin for ever, and a shared refusal was written to](bugs/fixed/push-id-spins.md)
 1. [A push of middling size still waited for a stalled disk](bugs/fixed/push-still-hangs-on-a-stalled-disk.md)
+1. [The readers of one pack waited out an outage one after another](bugs/fixed/readers-of-one-pack-wait-out-an-outage-in-turn.md)
 1. [Strangers and readers used up others' places, the bucket's bytes, and the disk for uploads](bugs/fixed/readers-take-others-places.md)
 1. [A ref with a candidate's name and another value filled the log with refused steps](bugs/fixed/ref-with-a-candidates-name.md)
 1. [Tiny restores of large forks took a server past six times its memory](bugs/fixed/restores-fill-memory.md)
