@@ -449,6 +449,7 @@
 1. [A change was dropped for failing beside one that had been cancelled](bugs/fixed/cancelled-change-gets-another-dropped.md)
 1. [A change that had landed beneath another was said to wait, and then to be dropped](bugs/fixed/carried-change-is-called-dropped.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
+1. [A branch with a cherry-pick of one of the API's commits could not land](bugs/fixed/cherry-pick-of-an-api-commit-blocks-landing.md)
 1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
 1. [The clients denied a keyed change that had been made](bugs/fixed/client-denies-a-commit-that-was-made.md)
 1. [The three clients differed on odd names, cut downloads and gateways' errors](bugs/fixed/clients-differ.md)
@@ -638,6 +639,7 @@
 1. [`git push --prune`, `--mirror` and `:` said that all was done, and skipped refs](bugs/fixed/unlisted-refs-skipped.md)
 1. [The loss of an LFS object that nothing used failed every pass](bugs/fixed/unused-lfs-loss-fails-every-pass.md)
 1. [An edit through an older server failed every later pass](bugs/fixed/upgrade-stalls-the-backup.md)
+1. [After the upgrade, an amended change was taken for the one that had landed](bugs/fixed/upgrade-swallows-an-amended-change.md)
 1. [`kedge usage` listed a repository that had never existed](bugs/fixed/usage-lists-claimed-names.md)
 1. [`verify` goes on failing after a lost LFS object has been uploaded again](bugs/fixed/verify-after-lfs-upload-again.md)
 1. [`verify` could call a right commit graph damaged](bugs/fixed/verify-false-graph-damage.md)

@@ -33,14 +33,10 @@ func TestLandingIsKnownByItsCommitsWhereNoRecordIs(t *testing.T) {
 		n.bob.Fails("the source builds on "+n.bob.Git("rev-parse", "HEAD~"), "push", moved, forMain)
 		n.bob.Git("reset", "--hard", "HEAD~")
 
-		// With the same author and message, another change is no copy. Nor is the same one, where a row says whose the copy is.
+		// The same change, with the same author and message, is a new commit. A row or a mark says whose the copy is.
 		n.bob.Git("-c", "alias.anew=!GIT_COMMITTER_NAME=Anew git rebase --force-rebase HEAD~2", "anew")
 		land(t, n.bob, n.remote, options...)
-		n.bob.Git("-c", "alias.more=!GIT_COMMITTER_DATE='@4000000000 +0000' git commit --amend --no-edit", "more")
-		n.bob.Fails("--reset-author", "push", moved, forMain)
-		n.bob.Git("reset", "--soft", "HEAD~2")
-		n.bob.Commit(files{"more": "1"})
-		land(t, n.bob, moved, options...)
+		landAgain(t, n.bob, moved, land(t, n.bob, moved, options...), options...)
 	}
 }
 

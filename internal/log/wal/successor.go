@@ -3,6 +3,7 @@ package wal
 import (
 	"crypto/sha256"
 	"iter"
+	"strings"
 
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/refs"
@@ -56,6 +57,26 @@ func (s *State) SuccessorsOf(commit git.ID) iter.Seq2[git.ID, error] {
 			var id git.ID
 			if err == nil {
 				err = id.UnmarshalBinary([]byte(row.Key[len(prefix):]))
+			}
+			if !yield(id, err) {
+				return
+			}
+		}
+	}
+}
+
+// AllSuccessors yields that of each row, so some more than once. An error ends it.
+func (s *State) AllSuccessors() iter.Seq2[git.ID, error] {
+	return func(yield func(git.ID, error) bool) {
+		for row, err := range s.Refs.Rows(successorRows, "") {
+			var id git.ID
+			if err == nil {
+				// Both ids have one width, unless the first is Unrecorded.
+				ids := row.Key[len(successorRows):]
+				if strings.HasPrefix(ids, string(Unrecorded.Bytes())) {
+					continue
+				}
+				err = id.UnmarshalBinary([]byte(ids[len(ids)/2:]))
 			}
 			if !yield(id, err) {
 				return

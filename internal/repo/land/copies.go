@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"kedge.dev/kedge/internal/base/cost"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/git/merge"
 	"kedge.dev/kedge/internal/log/wal"
@@ -19,8 +20,8 @@ import (
 const (
 	// maxCopies bounds the commits that a line remembers under one likeness.
 	maxCopies = 8
-	// A copy is made after its source. One that seems over maxSkewSeconds older may be of an earlier version, or a clock is wrong.
-	maxSkewSeconds = 60
+	// maxSearchedRows bounds the search for the row of a copy that format 9's release made.
+	maxSearchedRows = 1 << 16
 )
 
 // A likeness is a hash of a commit's author, and perhaps of its message. Or it is a mark: see marks.go.
@@ -32,7 +33,7 @@ func likenessOf(author git.Ident, message []byte) likeness {
 	return likeness(maphash.Bytes(likenessSeed, author) + maphash.Bytes(likenessSeed, bytes.TrimSpace(message)))
 }
 
-// likenessesOf returns none for a commit that no squash or rebase has made with its default committer.
+// likenessesOf is for a commit without marks. It returns none unless a squash or a rebase may have made that with its default committer.
 func likenessesOf(c git.Commit) []likeness {
 	if _, email, _ := c.Committer.Split(); len(email) > 0 || len(c.Parents) != 1 {
 		return nil
@@ -58,7 +59,10 @@ func (k *stack) baseOnce(d *draft, p parting) func() (*commitAt, error) {
 func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
 	base := k.baseOnce(d, p)
 	// Someone may have rebased the last commit alone, so its copy counts only beside those of the others.
-	var last git.ID
+	var (
+		last     git.ID
+		buildsOn error
+	)
 	for i, c := range p.own {
 		found, err := k.findCopy(d, p, c, base)
 		isWhole := !found.IsZero()
@@ -74,18 +78,24 @@ func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
 		case i == 0:
 			last = found
 		case found.IsZero():
-			last = git.ID{}
-		case last.IsZero():
-			return git.ID{}, cmp.Or(k.checkNoPartLanded(d, p, p.own[:i]), k.errBuildsOn(c.id, found))
+			last, buildsOn = git.ID{}, nil
+		case last.IsZero() && buildsOn == nil:
+			buildsOn = cmp.Or(k.checkNoPartLanded(d, p, p.own[:i]), k.errBuildsOn(c.id, found))
 		}
-		if isWhole {
-			return last, nil
+		if isWhole || (buildsOn != nil && k.isMarkedFor(found, c.id)) {
+			return last, buildsOn
 		}
 	}
 	if err := k.checkNoneMergedIn(d, p); err != nil {
 		return git.ID{}, err
 	}
 	return git.ID{}, k.checkNoPartLanded(d, p, p.own)
+}
+
+// isMarkedFor is for a copy that has been found, so the line is at hand.
+func (k *stack) isMarkedFor(made, source git.ID) bool {
+	line, err := k.line()
+	return err == nil && slices.Contains(line.alike(markOf(source)), made)
 }
 
 // checkNoneMergedIn refuses a source that builds on a landed commit whose merge base is older than the source's.
@@ -151,7 +161,7 @@ func (k *stack) unrecordedAlike(d *draft, p parting, likenesses ...likeness) (id
 
 func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, error), isMarked bool) (bool, error) {
 	made, err := d.commit(id)
-	if err != nil || (!isMarked && !bytes.Equal(made.Author, c.Author)) {
+	if err != nil || (!isMarked && !mayBeMadeFrom(made.Commit, c.Commit)) {
 		return false, err
 	}
 	from, err := base()
@@ -171,10 +181,38 @@ func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, 
 	if made.Tree != parent.Tree {
 		is, err = k.mergesTo(d, made.Tree, from.Tree, parent.Tree, c.Tree)
 	}
-	if is && c.Committer.Time()-maxSkewSeconds > made.Committer.Time() {
-		return false, unlandable("%s, or a commit from which it was amended, has already landed as %s; to land it again, commit it with --reset-author", c.id, id)
+	if !is || err != nil {
+		return false, err
 	}
-	return is, err
+	recorded, err := k.recordedCopies()
+	return err == nil && !(*recorded)[id], err
+}
+
+// mayBeMadeFrom is false of a commit that was amended or picked since the copy was made, or from the copy. That is a new one, and may land.
+func mayBeMadeFrom(made, c git.Commit) bool {
+	switch {
+	case !bytes.Equal(made.Author, c.Author):
+		return false
+	case bytes.Equal(made.Author, made.Committer): // So it is with the API's commits. It is a copy only of another such.
+		return bytes.Equal(made.Committer, c.Committer)
+	}
+	// One that has only its first date is an original, though its clock may be ahead.
+	return c.Committer.Time() <= made.Committer.Time() || c.Committer.Time() == c.Author.Time()
+}
+
+// searchRows returns the copies of which some of the rows tell. Format 9's release wrote no row by which to look one up.
+func (k *stack) searchRows() (*map[git.ID]bool, error) {
+	copies, rows := map[git.ID]bool{}, 0
+	for id, err := range k.snapshot.AllSuccessors() {
+		rows++
+		if err := cmp.Or(err, cost.Check(k.ctx)); err != nil {
+			return nil, err
+		} else if rows > maxSearchedRows {
+			break
+		}
+		copies[id] = true
+	}
+	return &copies, cost.Of(k.ctx).Reserve(linePurpose, int64(len(copies)*commitBytes))
 }
 
 func (k *stack) mergesTo(d *draft, want, base, ours, theirs git.ID) (bool, error) {

@@ -62,7 +62,10 @@ func read(objects *pack.Set, id git.ID) (readCommit, error) {
 	if len(parents) == 1 {
 		marks = marksIn(body)
 	}
-	return readCommit{id, parents, likenessesOf(c), marks}, err
+	if len(marks) > 0 { // They say whose copy it is.
+		return readCommit{id: id, parents: parents, marks: marks}, err
+	}
+	return readCommit{id: id, parents: parents, likenesses: likenessesOf(c)}, err
 }
 
 func parentsOf(objects *pack.Set, id git.ID) ([]walk.Ranked, error) {

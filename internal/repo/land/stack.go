@@ -49,6 +49,8 @@ type stack struct {
 	// line returns the history of the branch as it was before the stack, when it was at start.
 	line  func() (*line, error)
 	start walk.Ranked
+	// recordedCopies is [stack.searchRows].
+	recordedCopies func() (*map[git.ID]bool, error)
 	// check, unless nil, is given all the stack's objects each time that a landing adds some.
 	check func(uploaded *pack.Set, objects []object, tip git.ID) error
 	// target is nil in a trial, which checks its LFS objects itself.
@@ -134,6 +136,7 @@ func (l *Lander) newStackOn(ctx context.Context, s *replica.Snapshot, name strin
 		return nil, err
 	}
 	k.line = once(func() (*line, error) { return l.lines.of(ctx, branch{s.Repo, name}, s.Position, k.stored, k.start) })
+	k.recordedCopies = once(k.searchRows)
 	k.tip, err = newDraft(ctx, k.snapshot.ObjectHash, k.stored, nil, nil).commit(start)
 	k.trees = []git.ID{k.tip.Tree}
 	return k, err

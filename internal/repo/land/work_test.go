@@ -24,14 +24,19 @@ type files map[string]string
 
 // keep pushes a commit to a branch of its own.
 func (w *world) keep(all files, parents ...git.ID) git.ID {
+	ident := git.Ident(fmt.Sprintf("a <a> %d +0000", w.state().Position))
+	return w.keepAs(ident, ident, all, parents...)
+}
+
+func (w *world) keepAs(author, committer git.Ident, all files, parents ...git.ID) git.ID {
 	s := must(w.other.Confirm(w.Context()))
 	defer s.Release()
 	var edits []compose.Edit
 	for path, content := range all {
 		edits = append(edits, compose.Edit{Path: path, Content: []byte(content)})
 	}
-	made, ident := compose.Pack{Hash: hashtest.Hash}, git.Ident(fmt.Sprintf("a <a> %d +0000", s.Position))
-	id := must(made.Commit(git.Commit{Tree: must(made.Tree(s.Objects(w.Context()), git.ID{}, edits)), Parents: parents, Author: ident, Committer: ident}))
+	made := compose.Pack{Hash: hashtest.Hash}
+	id := must(made.Commit(git.Commit{Tree: must(made.Tree(s.Objects(w.Context()), git.ID{}, edits)), Parents: parents, Author: author, Committer: committer}))
 	must(push.Do(w.Context(), w.other, push.Request{Updates: []wal.Update{{Name: "refs/heads/" + id.String(), New: id}}, Pack: bytes.NewReader(made.Bytes())}))
 	return id
 }
