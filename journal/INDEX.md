@@ -199,10 +199,6 @@
 
 ### Open
 
-#### Lost data
-
-1. [A file of upkeep is lost if the store drops it at the swap and its writer dies](bugs/open/upkeep-file-dropped-as-its-writer-dies.md)
-
 #### Wrong answer
 
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
@@ -418,6 +414,7 @@
 1. [A request with no key and no position, unread and never closed, can apply late](bugs/fixed/unread-request.md)
 1. [A position that nobody could have seen let a repository be deleted](bugs/fixed/unseen-position-passes.md)
 1. [In an upgrade, an old server erased a deleted repository after one window](bugs/fixed/upgrade-erases-a-deleted-repository.md)
+1. [A file of upkeep is lost if the store drops it at the swap and its writer dies](bugs/fixed/upkeep-file-dropped-as-its-writer-dies.md)
 1. [Ceph loses an object whose upload is aborted as it completes](bugs/fixed/upload-aborted-as-it-completes.md)
 1. [An upload that was damaged behind a gateway was acknowledged](bugs/fixed/upload-without-checksum.md)
 1. [Git with another User-Agent had no position, and its late push applied](bugs/fixed/user-agent-loses-position.md)
@@ -1001,6 +998,7 @@
 1. [A long export from the backup ended the copying](bugs/fixed/long-export-ends-the-backup.md)
 1. [A longer audit period failed every pass of the backup](bugs/fixed/longer-audit-period-fails-every-backup.md)
 1. [Three losses raised no alarm](bugs/fixed/loss-raises-no-alarm.md)
+1. [A lost file of events stopped checkpoints, and collections for good](bugs/fixed/lost-history-stops-collection.md)
 1. [After one table of LFS objects was lost, the rescue exported nothing](bugs/fixed/lost-lfs-table-stops-every-export.md)
 1. [A depth-1 clone broke off if its snapshot pack was evicted and lost](bugs/fixed/lost-snapshot-pack-breaks-a-clone.md)
 1. [After a loss in a parent with many forks, pushes to them got no answer](bugs/fixed/many-forks-hang-on-a-loss.md)

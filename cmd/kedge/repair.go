@@ -26,6 +26,8 @@ func (*repairCommand) Help() string {
 
 A cache has no LFS objects, and no files under 256 KiB. To repair an LFS object of over 256 MiB from a clone, first try to download it, so that the server finds the damage.
 
+If the copy lacks a file that upkeep wrote, and the files which that replaced are still in the bucket, it is made again from them. An empty folder will do as the copy.
+
 It also covers the name's audit trail, its deleted repositories, and files that only forks need. It cannot protect a deleted fork whose files its parent has replaced: undelete the fork, and repair again. If the table of LFS objects is lost with no copy, it writes a new one. Every pointer whose object is absent may then count as lost. For a lost index, use kedge bucket take-back.`
 }
 
@@ -47,7 +49,7 @@ func (c *repairCommand) Run(ctx context.Context) error {
 	return c.onBucket(ctx, func(store bucket.Bucket, dir string) error {
 		done, err := admin.Repair(ctx, store, wal.Repo(c.Repo), from, dir, progress)
 		if err == nil {
-			err = c.print(done, "Put back %d files of %s", len(done.PutBack), done.Repo)
+			err = c.print(done, "Put back %d files of %s", len(done.PutBack)+len(done.Remade), done.Repo)
 		}
 		if err == nil && len(done.Lost) > 0 {
 			return fmt.Errorf("%s has no good copy of %s; try another copy, or rescue what is left with kedge export",

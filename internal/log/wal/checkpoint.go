@@ -67,6 +67,8 @@ type memory struct {
 	Bases        []*RecentRef   `cbor:"61,keyasint,omitempty"`
 	Landings     []*Receipt     `cbor:"70,keyasint,omitempty"`
 	Refusals     []storedRow    `cbor:"71,keyasint,omitempty"`
+	// Before, from format 10 on, is the inline manifest of the checkpoint before this one. The index no longer has that, and only a repair reads it.
+	Before []byte `cbor:"1510,keyasint,omitempty"`
 }
 
 // MemoryBytes estimates how much of the heap the state's memory takes, which no checkpoint frees.
@@ -94,7 +96,19 @@ func (s *State) rowsInMemory() int {
 
 // EncodeMemory returns the state's remembered verdicts, recent refs and
 // timeline, or nil if it has none.
-func (s *State) EncodeMemory() []byte {
+func (s *State) EncodeMemory() []byte { return s.EncodeMemoryAfter(nil) }
+
+// ManifestBefore returns what was given to [State.EncodeMemoryAfter], or nil if the memory cannot be read.
+func ManifestBefore(data []byte) []byte {
+	var mem memory
+	if unseal(magicMemory, data, &mem) != nil {
+		return nil
+	}
+	return mem.Before
+}
+
+// EncodeMemoryAfter is [State.EncodeMemory] with the inline manifest of the state's base.
+func (s *State) EncodeMemoryAfter(before []byte) []byte {
 	fingerprints := s.fingerprints.items[:max(0, len(s.fingerprints.items)-1)]
 	recent := s.Recent.Len() + s.Recent.bases.Len() + len(s.Recent.DefaultTips) + len(s.Recent.listed)
 	if s.rowsInMemory()+recent+len(fingerprints)+s.deletions.names+s.setbacks.names == 0 && s.Timeline.Latest.Position+s.Dates.Last() == 0 {
@@ -114,6 +128,7 @@ func (s *State) EncodeMemory() []byte {
 		Setbacks:     s.setbacks.items,
 		Landings:     s.receipts.detailsFrom(ofLandings, 0),
 		Refusals:     s.receipts.stored(ofRefusals),
+		Before:       before,
 	})
 }
 
@@ -132,9 +147,8 @@ func (s *State) NewCheckpoint(m *Manifest, write func(Kind, []byte) (bucket.Link
 
 // Manifest reads the checkpoint's manifest.
 func (c Checkpoint) Manifest(ctx context.Context, fetch ReadFile) (*Manifest, error) {
-	m := new(Manifest)
 	if c.Position == 0 {
-		return m, nil
+		return new(Manifest), nil
 	}
 	data := c.Inline
 	if !c.Link.IsZero() {
@@ -144,11 +158,21 @@ func (c Checkpoint) Manifest(ctx context.Context, fetch ReadFile) (*Manifest, er
 			return nil, fmt.Errorf("read manifest: %w", err)
 		}
 	}
+	m, err := DecodeManifest(data)
+	if err == nil && m.Position != c.Position {
+		return nil, fmt.Errorf("%w: malformed manifest for position %d", ErrFormat, c.Position)
+	}
+	return m, err
+}
+
+// DecodeManifest reads one.
+func DecodeManifest(data []byte) (*Manifest, error) {
+	m := new(Manifest)
 	if err := unsealAny(magicManifest, data, m, (*manifest4).translate); err != nil {
 		return nil, err
 	}
-	if m.Position != c.Position || !m.valid() {
-		return nil, fmt.Errorf("%w: malformed manifest for position %d", ErrFormat, c.Position)
+	if !m.valid() {
+		return nil, fmt.Errorf("%w: malformed manifest for position %d", ErrFormat, m.Position)
 	}
 	return m, nil
 }

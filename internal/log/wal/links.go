@@ -77,6 +77,11 @@ type OwnFile struct {
 // KindOf returns the kind of file that a key of the log names.
 func KindOf(key string) Kind { return Kind(key[strings.LastIndexByte(key, '.')+1:]) }
 
+// IsCheckpointKind reports whether a checkpoint writes files of a kind.
+func IsCheckpointKind(kind Kind) bool {
+	return slices.Contains([]Kind{KindManifest, KindTable, KindMemory, KindHistory, KindReceipts}, kind)
+}
+
 // LinkOf returns the link to a file of the log. Those that are mapped whole are linked by the stripe, so that
 // many servers can share the reading. A pack has the sums of its blocks in its own tail.
 // A layer of the snapshot pack is read in parts, so it is linked by the block, unless that would take over 256 KiB.

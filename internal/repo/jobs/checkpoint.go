@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sort"
@@ -13,6 +14,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git/scratch"
 	"kedge.dev/kedge/internal/log/history"
+	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
 )
@@ -50,8 +52,12 @@ func (j *Job) Checkpoint(ctx context.Context, without ...string) error {
 		if snap.Base >= goal {
 			return nil
 		}
-		c := &checkpointer{Job: j, ctx: ctx, state: snap.State, space: j.NewSpace()}
+		c := &checkpointer{Job: j, ctx: ctx, state: snap.State, space: j.NewSpace(), read: j.Replica.ReadFile}
 		defer c.space.Close()
+		c.keyFor = func(kind wal.Kind, _ *scratch.Spool) string { return j.Repo.NewKey(snap.Generation, kind) }
+		if base := snap.Head.Index.Checkpoint; base.Position == snap.Base && j.Replica.Format() >= wal.Format10 {
+			c.before = base.Inline
+		}
 		return c.install(without)
 	})
 }
@@ -62,12 +68,17 @@ type checkpointer struct {
 	ctx   context.Context
 	state *wal.State
 	space *scratch.Space
+	read  wal.ReadFile
+	// keyFor names a new file.
+	keyFor func(wal.Kind, *scratch.Spool) string
+	// before is for [wal.State.EncodeMemoryAfter].
+	before []byte
 	// own is the files that it has made so far, and unstored those that it has yet to store.
 	own      []wal.OwnFile
 	unstored []func() error
 }
 
-func (c *checkpointer) install(without []string) (err error) {
+func (c *checkpointer) install(without []string) error {
 	s := c.state
 	// Without the manifest, nothing else is sure to tell a rescue that some tables are an earlier repository's.
 	if s.Life == wal.Alive && s.Log.Deleted > 0 && s.Base < s.Born {
@@ -76,23 +87,9 @@ func (c *checkpointer) install(without []string) (err error) {
 		}
 		c.own = append(c.own, wal.OwnFile{Link: bucket.Link{Key: c.Repo.ErasedKey()}, Content: scratch.SpoolOf(nil)})
 	}
-	m := &wal.Manifest{Position: s.Position, Facts: s.Facts}
-	if m.Tables, err = c.flushRefs(without); err != nil {
+	m, err := c.flush(without)
+	if err != nil {
 		return err
-	}
-	if m.DeletedTables, err = c.flushDeletedRefs(); err != nil {
-		return err
-	}
-	if m.History, err = flushEvents(c.ctx, s, c.Replica.ReadFile, c.write); err != nil {
-		return err
-	}
-	if m.Receipts, err = flushReceipts(s, c.write); err != nil {
-		return err
-	}
-	if memory := s.EncodeMemory(); memory != nil {
-		if m.Memory, err = c.write(wal.KindMemory, memory); err != nil {
-			return err
-		}
 	}
 	if err := c.store(); err != nil { // A rescue trusts any manifest that it finds.
 		return err
@@ -111,8 +108,40 @@ func (c *checkpointer) install(without []string) (err error) {
 	return err
 }
 
-func (c *checkpointer) newKey(kind wal.Kind) string {
-	return c.Repo.NewKey(c.state.Generation, kind)
+// flush makes all the files but the manifest.
+func (c *checkpointer) flush(without []string) (_ *wal.Manifest, err error) {
+	s := c.state
+	m := &wal.Manifest{Position: s.Position, Facts: s.Facts}
+	if m.Tables, err = c.flushRefs(without); err != nil {
+		return nil, err
+	}
+	if m.DeletedTables, err = c.flushDeletedRefs(); err != nil {
+		return nil, err
+	}
+	if m.History, err = flushEvents(c.ctx, s, c.read, c.write); err != nil {
+		return nil, err
+	}
+	if m.Receipts, err = flushReceipts(s, c.write); err != nil {
+		return nil, err
+	}
+	if memory := s.EncodeMemoryAfter(c.before); memory != nil {
+		if m.Memory, err = c.write(wal.KindMemory, memory); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+// Restate makes the files of a state's checkpoint again, and stores none. Each has the bytes that it had, if the state has the same base.
+func Restate(ctx context.Context, s *wal.State, before []byte, read wal.ReadFile, space *scratch.Space,
+	keyFor func(wal.Kind, *scratch.Spool) string,
+) ([]wal.OwnFile, error) {
+	c := &checkpointer{ctx: ctx, state: s, space: space, read: read, keyFor: keyFor, before: before}
+	m, err := c.flush(nil)
+	if err == nil {
+		_, err = s.NewCheckpoint(m, c.write)
+	}
+	return c.own, err
 }
 
 func (c *checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
@@ -120,7 +149,7 @@ func (c *checkpointer) write(kind wal.Kind, data []byte) (bucket.Link, error) {
 }
 
 func (c *checkpointer) add(kind wal.Kind, content *scratch.Spool) (bucket.Link, error) {
-	link, err := wal.LinkOf(c.newKey(kind), content, content.Len())
+	link, err := wal.LinkOf(c.keyFor(kind, content), content, content.Len())
 	c.own = append(c.own, wal.OwnFile{Link: link, Content: content})
 	c.unstored = append(c.unstored, func() error { return c.Job.store(c.ctx, link, content) })
 	return link, err
@@ -193,9 +222,16 @@ func flushEvents(ctx context.Context, s *wal.State, fetch wal.ReadFile,
 	}
 	// An earlier repository's segments are not read, so that their loss does not stop this one.
 	earlier := sort.Search(len(segments), func(i int) bool { return segments[i].Last >= s.Born })
-	own, absorbed := absorb(segments[earlier:], history.Size(events), maxHistoryBytes)
-	segment, err := history.Write(ctx, s, fetch, absorbed, events, write)
-	return slices.Concat(segments[:earlier], own, []wal.Segment{segment}), err
+	for {
+		own, absorbed := absorb(segments[earlier:], history.Size(events), maxHistoryBytes)
+		segment, err := history.Write(ctx, s, fetch, absorbed, events, write)
+		lost, isLost := errors.AsType[*loss.Error](err)
+		i := slices.IndexFunc(absorbed, func(g wal.Segment) bool { return isLost && g.Link.Key == lost.Link.Key })
+		if i < 0 {
+			return slices.Concat(segments[:earlier], own, []wal.Segment{segment}), err
+		}
+		earlier += len(own) + i + 1 // A lost one stays as it is, until it is put back or expires.
+	}
 }
 
 // absorb divides segments into those that stay, and those that a new one of some size takes in.

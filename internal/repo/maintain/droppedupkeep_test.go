@@ -11,7 +11,6 @@ import (
 	"sync"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -120,20 +119,58 @@ func TestUpkeepLosesNothingThoughTheStoreDropsOneOfItsFiles(t *testing.T) {
 }
 
 func TestUpkeepLosesNothingThoughItsFileIsDroppedAtTheSwapAndItsWriterDies(t *testing.T) {
-	var err error
-	inWorld(t, func(w *world) {
-		w.pushForEveryKind()
-		d := &dropper{kind: wal.KindPack, nth: 1, late: true, dies: true}
-		if err := w.collectWith(d); !d.dead {
-			w.Fatalf("no pack was dropped, and upkeep gives %v", err)
+	t.Parallel()
+	for _, kind := range upkeepsKinds(t) {
+		for _, swept := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/swept=%t", kind, swept), func(t *testing.T) {
+				t.Parallel()
+				for nth, dropped := 1, true; dropped; nth++ {
+					inWorld(t, func(w *world) {
+						dropped = w.repairAfter(&dropper{kind: kind, nth: nth, late: true, dies: true}, swept)
+						if !dropped && nth == 1 {
+							w.Error("no such file was written")
+						}
+					})
+				}
+			})
 		}
+	}
+}
+
+// repairAfter begins, if swept, with a checkpoint whose manifest is in the index alone, and whose records are gone.
+func (w *world) repairAfter(d *dropper, swept bool) (dropped bool) {
+	var tips []git.ID
+	if swept {
 		s := w.start()
-		errRepair := s.repairWithNoCopy()
-		if _, err = s.Verify(w.Context(), testRepo, nil); err != nil && (errRepair == nil || !strings.Contains(err.Error(), d.key)) {
-			w.Fatalf("without %s, the repair gives %v, and verify %v", d.key, errRepair, err)
+		file := blob(7, 5000)
+		tip := s.push("old", git.ID{}, adding(file))
+		s.gc()
+		tips = append(tips, s.push("old", tip, adding(file.edited("more"), tip)))
+		s.shutDown()
+	}
+	tips = append(tips, w.pushForEveryKind()...)
+	if err := w.collectWith(d); d.key == "" {
+		return false
+	} else if !d.dead {
+		w.Fatalf("the writer outlived %s, and gives %v", d.key, err)
+	}
+	s := w.start()
+	if err := s.repairWithNoCopy(); swept && d.kind == wal.KindMemory {
+		// It alone had the earlier manifest. It holds no refs, so a rescue has them all.
+		if rescued, _ := w.rescued(); err == nil || len(rescued) != len(tips) {
+			w.Errorf("without %s, the repair gives %v, and a rescue has %v", d.key, err, rescued)
 		}
-	})
-	knownbug.ShowsIf(t, "upkeep-file-dropped-as-its-writer-dies", err != nil, fmt.Sprint(err))
+		return true
+	} else if err != nil {
+		w.Fatalf("without %s, the repair gives %v", d.key, err)
+	}
+	w.check(tips...)
+	s.gc()
+	w.check(tips...)
+	if !s.showsLogo() {
+		w.Errorf("without %s, the LFS object is lost", d.key)
+	}
+	return true
 }
 
 // collectWith has a new server flush the catalog and collect.

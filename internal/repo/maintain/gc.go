@@ -380,7 +380,9 @@ func (c collector) countClean(ctx context.Context, s *wal.State, horizon wal.Pos
 			return 0, nil // The changes can no longer be read.
 		}
 		for e, err := range history.After(ctx, s, c.Replica.ReadFile, last.Horizon) {
-			if err != nil || (e.Position <= horizon && slices.ContainsFunc(e.Updates, wal.Update.MayDiscard)) {
+			if loss.Is(err) { // The marking reads only the events that are still retained.
+				return 0, nil
+			} else if err != nil || (e.Position <= horizon && slices.ContainsFunc(e.Updates, wal.Update.MayDiscard)) {
 				return 0, err
 			}
 		}

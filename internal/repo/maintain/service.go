@@ -102,7 +102,7 @@ func New(config Config) *Service {
 		schedulers: map[wal.Repo]*scheduler{},
 	}
 	s.Forks = fork.New(shared, fork.Upkeep{AwaitCheckpoint: s.awaitCheckpoint, HastenRound: s.hastenRound})
-	s.Verifier = &verify.Service{Env: shared, Forks: s.Forks, MaySweep: s.maySweep}
+	s.Verifier = &verify.Service{Env: shared, Forks: s.Forks, MaySweep: s.maySweep, Remake: s.remake}
 	s.stagedPackBytes = maxPackBytes
 	s.limits = usualThresholds()
 	s.markedWithin = replica.MarkedWithin

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -35,8 +36,9 @@ type sweepPlan struct {
 	// open is the first generation that was not closed.
 	open  wal.Generation
 	named map[string]bool
-	// unseen is the files that have taken the place of others, until the sweep has seen them.
-	unseen map[string]bucket.Link
+	// restated is the files that have taken the place of others. Unseen has each until the sweep has seen it, and cut if it was too short.
+	restated, unseen map[string]bucket.Link
+	cut              []bucket.Link
 	// eraseBefore is the first generation whose files cannot have a purged object. Earlier ones are erased, so that no late write brings them back.
 	eraseBefore wal.Generation
 	// skipsMarkers says that the announcements have been dealt with.
@@ -132,7 +134,8 @@ func planWithoutForks(ctx context.Context, j *job, snap *replica.Snapshot) (*swe
 	for _, link := range append(needs.Required(), needs.Optional...) {
 		plan.named[link.Key] = true
 	}
-	plan.unseen = restatements(snap.State, needs)
+	plan.restated = restatements(snap.State, needs)
+	plan.unseen = maps.Clone(plan.restated)
 	plan.lfsBefore = make(map[string]wal.Position)
 	plan.generations = make(map[string]bool)
 	for _, d := range snap.Log.Recoverable {

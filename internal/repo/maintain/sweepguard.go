@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +14,7 @@ import (
 
 // If the store has lost a file of upkeep, the files that it replaced are the last to have its content. So no sweep takes them then.
 
-// restatements returns, by key, the files in which upkeep has restated a living repository's objects, refs and events.
+// restatements returns, by key, the files in which upkeep has restated a living repository's objects, refs, events and verdicts.
 // What the name's earlier repositories have lost must not keep this one from being collected.
 func restatements(s *wal.State, needs wal.Needs) map[string]bucket.Link {
 	part, isAlive := needs.Parts[wal.Living]
@@ -26,7 +27,7 @@ func restatements(s *wal.State, needs wal.Needs) map[string]bucket.Link {
 	for _, link := range needs.Shareable {
 		isEarlier := slices.ContainsFunc(s.History, func(g wal.Segment) bool { return g.Last < s.Born && g.Link.Key == link.Key })
 		isPast := slices.ContainsFunc(s.KeptPast(), func(l bucket.Link) bool { return l.Key == link.Key })
-		if isAlive && wal.KindOf(link.Key) == wal.KindHistory && !isEarlier && !isPast {
+		if kind := wal.KindOf(link.Key); isAlive && wal.IsCheckpointKind(kind) && kind != wal.KindTable && !isEarlier && !isPast {
 			links = append(links, link)
 		}
 	}
@@ -42,27 +43,38 @@ func restatements(s *wal.State, needs wal.Needs) map[string]bucket.Link {
 // checkRestated precedes the deletions from a page. It looks only for the files that no page has shown. What a purge erases cannot wait.
 func (p *sweepPlan) checkRestated(ctx context.Context, page []bucket.Info) error {
 	for _, o := range page {
+		if link, ok := p.unseen[o.Key]; ok && o.Size < link.Offset+link.Size {
+			p.cut = append(p.cut, link)
+		}
 		delete(p.unseen, o.Key)
 	}
 	canWait := func(o bucket.Info) bool {
 		g, inLog := p.Repo.GenerationOf(o.Key)
 		return inLog && g >= p.eraseBefore && p.mayDelete(o.Key)
 	}
-	if len(p.unseen) == 0 || !slices.ContainsFunc(page, canWait) {
+	if !slices.ContainsFunc(page, canWait) {
 		return nil
+	}
+	keeps := func(lost *loss.Error) error {
+		return fmt.Errorf("the sweep keeps what has been replaced, since %w", lost)
+	}
+	// Only a read shows other damage, and this asks about those that reads have put in question.
+	if lost, ok := errors.AsType[*loss.Error](p.Replica.CheckWhole(ctx, p.state)); ok && p.restated[lost.Link.Key].Valid() {
+		return keeps(lost)
 	}
 	missing, err := p.Replica.Missing(ctx, slices.Collect(maps.Values(p.unseen)))
 	if err != nil {
 		return err
 	}
-	for _, link := range missing {
+	for i, link := range append(missing, p.cut...) {
 		// A later sweep may have taken it.
 		if isLost, err := loss.Linked(ctx, p.Repo, p.Replica.Replica, link); err != nil {
 			return err
 		} else if isLost {
-			return fmt.Errorf("the sweep keeps what has been replaced, since %w", &loss.Error{Repo: p.Repo, Link: link})
+			return keeps(&loss.Error{Repo: p.Repo, Link: link, Damaged: i >= len(missing)})
 		}
 	}
+	p.cut = nil
 	clear(p.unseen)
 	return nil
 }

@@ -72,7 +72,7 @@ func (c collector) withhold(ctx context.Context, snap *replica.Snapshot, horizon
 	space := c.NewSpace()
 	defer space.Close()
 	job.Source = source
-	d, err := c.draftWithheld(ctx, space, job, sum(sizes(snap.PacksWithWithheld())))
+	d, err := c.draftAlone(ctx, space, job, sum(sizes(snap.PacksWithWithheld())))
 	if err != nil {
 		return err
 	}
@@ -134,8 +134,8 @@ func jobOfWithheld(ctx context.Context, chosen iter.Seq2[pack.Object, error], pr
 	return job, isSame && (present == nil || present.Len() == job.Count), nil
 }
 
-// draftWithheld searches for deltas, and if that is too costly only copies. Either way no delta rests on another pack.
-func (c collector) draftWithheld(ctx context.Context, space *scratch.Space, job rewrite.Job, storedBytes int64) (d draft, err error) {
+// draftAlone searches for deltas, and if that is too costly only copies. Either way no delta rests on another pack.
+func (c collector) draftAlone(ctx context.Context, space *scratch.Space, job rewrite.Job, storedBytes int64) (d draft, err error) {
 	write := func(out io.Writer, work *scratch.Space) error { return job.Write(ctx, out, work) }
 	job.Budget = c.config.NewBudget(storedBytes, rewrite.AmpleWorkBytes)
 	if d.Spool, err = space.Produce(write); errors.Is(err, rewrite.ErrCostly) {

@@ -3,7 +3,9 @@
 // A replica shows a position whole or not at all. This package instead replays the log
 // past its gaps (this file), takes what it can from files that the log no longer leads to
 // (unlinked.go), and then keeps the refs whose objects are all there (whole.go). It writes
-// nothing to the bucket, and nothing that it returns is served.
+// nothing to the bucket, and nothing that it returns is served unchecked.
+//
+// A repair asks it for what a lost file of upkeep has replaced (replaced.go, checkpoints.go).
 package rescue
 
 import (
@@ -65,14 +67,18 @@ type Remains struct {
 	hashInDoubt bool
 }
 
+func newRemains(f *files) *Remains {
+	return &Remains{files: f, borrowedLFS: map[string]string{}, replaced: map[git.Ref]bool{}, doubts: map[string][]doubt{}}
+}
+
 // Read reads a repository into space, which must outlast the result.
 func Read(ctx context.Context, b bucket.Bucket, repo wal.Repo, space *scratch.Space) (*Remains, error) {
-	f := &files{bucket: b, space: space, read: map[string][]byte{}}
+	f := newFiles(b, space)
 	// A file may only have been swept. It is lost if a later index leads to it again.
 	for {
 		before := f.unreadable
 		f.unreadable = map[string]bool{}
-		r := &Remains{files: f, borrowedLFS: map[string]string{}, replaced: map[git.Ref]bool{}, doubts: map[string][]doubt{}}
+		r := newRemains(f)
 		if err := r.replay(ctx, repo); err != nil {
 			return nil, err
 		}
@@ -340,6 +346,10 @@ type files struct {
 	mu         sync.Mutex
 	read       map[string][]byte
 	unreadable map[string]bool
+}
+
+func newFiles(b bucket.Bucket, space *scratch.Space) *files {
+	return &files{bucket: b, space: space, read: map[string][]byte{}, unreadable: map[string]bool{}}
 }
 
 // getAll returns what there is of each file, which may be damaged or nothing.

@@ -87,12 +87,7 @@ func (r *Remains) unlinkedInlinePacks(ctx context.Context) (packs [][]byte, err 
 	links := r.unlinked(wal.KindRecord)
 	records, err := r.files.getAll(ctx, links[:min(len(links), maxUnlinkedRecords)])
 	for _, data := range records {
-		entries, _ := wal.RecordRef{}.Decode(r.Repo, data) // A damaged record gives none.
-		for _, e := range entries {
-			if len(e.Inline) > 0 {
-				packs = append(packs, e.Inline)
-			}
-		}
+		packs = append(packs, inlinePacks(r.Repo, data)...)
 	}
 	return packs, err
 }

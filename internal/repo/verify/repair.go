@@ -38,6 +38,8 @@ type Source interface {
 type Repaired struct {
 	Repo    wal.Repo `json:"repo"`
 	PutBack []string `json:"put_back"`
+	// Remade is the lost packs whose objects were written again from the files that they had replaced.
+	Remade []string `json:"remade,omitempty"`
 	// Lost is the files of which the source has no good copy. If one of them is part of the
 	// log, those that it leads to have not been looked at.
 	Lost []string `json:"lost"`
@@ -267,7 +269,7 @@ func (r *repair) files(ctx context.Context, repo wal.Repo) (state *wal.State, er
 			return nil, err
 		}
 	}
-	return state, nil
+	return state, r.remakePacks(ctx, j, state)
 }
 
 // areWhole reports whether some links into one file are sure to be to all of it. Even a record's own link leaves out its appendix.
@@ -365,6 +367,7 @@ func (r *repair) copies(ctx context.Context, key string, aliases []string) iter.
 				}
 			}
 		}
+		r.restated(ctx, key)(yield)
 	}
 }
 

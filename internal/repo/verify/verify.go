@@ -34,6 +34,8 @@ type Service struct {
 	Forks *fork.Service
 	// MaySweep reports whether a sweep of the job's repository would delete a key.
 	MaySweep func(_ context.Context, _ *jobs.Job, key string) (bool, error)
+	// Remake writes again what is needed of some lost packs, from the files that they replaced, and takes them from the list. Or it fails with [ErrNotRemade].
+	Remake func(_ context.Context, _ *jobs.Job, lost []string) error
 	// RewritePins is set if the bucket is a copy that is still being kept. A repair then logs nothing, and this mends the pins.
 	RewritePins func(context.Context, []wal.Repo) error
 	// FromOwnCopy says that a repair's source is of the same cluster, so that its listing of the audit trail can be believed.

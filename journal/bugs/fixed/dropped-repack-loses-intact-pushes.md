@@ -8,4 +8,4 @@
 - **Fix:** Upkeep looks for its files before the swap, and a miss begins the step again, with no hold. It keeps the bytes until the look after the swap, and stores a missed file again behind the hold. So do a restore and the LFS catalog. A sweep deletes none of the log's files while a living repository's repacked pack, ref table or file of events is lost, except for a purge.
 - **Test:** `TestUpkeepLosesNothingThoughTheStoreDropsOneOfItsFiles` is made from the list of kinds of file. It drops each file as it is confirmed, with and without the writer's death at the swap, and as the swap lands. It replaces a test that wanted only a hold. `TestSweepKeepsWhatALostFileHasReplaced`.
 - **Cost:** One more read for each file of upkeep, and one more wait in series for a repack. A checkpoint wins its own wait back, since it now uploads its files side by side. A small repository's collection has two repacks, and lost two reads of the index that led to nothing, so it takes as long as before. A sweep whose listing has several pages makes one read for each such file that its first page with garbage does not show.
-- **Left:** The store drops the file between the first look and the swap, and [the writer also dies](../open/upkeep-file-dropped-as-its-writer-dies.md) before the second. The replaced files then stay, but no command goes back to them. A fork that has lost its pins keeps no bytes of its copies.
+- **Left:** The store drops the file between the first look and the swap, and [the writer also dies](upkeep-file-dropped-as-its-writer-dies.md) before the second. A repair now goes back to the replaced files. A fork that has lost its pins keeps no bytes of its copies.
