@@ -206,9 +206,8 @@
 
 #### Security
 
-1. [A fork whose parent is gone serves the LFS objects of a dropped value](bugs/open/orphaned-fork-serves-a-dropped-lfs-object.md)
+1. [A fork whose parent has been erased serves the LFS objects of a dropped value](bugs/open/orphaned-fork-serves-a-dropped-lfs-object.md)
 1. [A planted pointer shows a withheld LFS object](bugs/open/planted-pointer-shows-a-withheld-lfs-object.md)
-1. [A rebuilt table of LFS objects shows an upload that was never logged](bugs/open/rebuilt-lfs-table-shows-an-unlogged-upload.md)
 
 #### Crash or hang
 
@@ -241,7 +240,6 @@
 1. [Under overload peers left a working committer, and outcomes were unknown](bugs/open/overload-slows-the-committer.md) (partly fixed)
 1. [Some long reads use no segments](bugs/open/reads-that-use-no-segments.md)
 1. [With `credential.useHttpPath`, a redirected push finds no token](bugs/open/redirect-hides-the-path.md)
-1. [A repeated purge can report a repository that the first rightly passed over](bugs/open/repeated-purge-suspects-more.md)
 1. [A server that cannot write one owner's keys keeps that owner's forks, sweeps and webhooks](bugs/open/server-that-fails-one-owner-keeps-its-upkeep.md)
 1. [A requested gc can take over 90 s amid faults](bugs/open/slow-gc.md) (partly fixed)
 1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
@@ -754,6 +752,7 @@
 1. [A lifetime in quotes made a token that lasted for centuries](bugs/fixed/quoted-lifetime-lasts-centuries.md)
 1. [A slow reader could keep a secret from being purged](bugs/fixed/reader-delays-purge.md)
 1. [A rebuilt table of LFS objects shows an upload to which another subject had pointed](bugs/fixed/rebuilt-lfs-table-confirms-an-upload.md)
+1. [A rebuilt table of LFS objects shows an upload that was never logged](bugs/fixed/rebuilt-lfs-table-shows-an-unlogged-upload.md)
 1. [An administrator's refused push showed a withheld LFS object to all readers](bugs/fixed/refused-push-publishes-a-withheld-lfs-object.md)
 1. [A token whose key had been removed went on working in the requests that it held open](bugs/fixed/removed-key-keeps-working.md)
 1. [A sweep deleted a stop of LFS uploads that had just been renewed](bugs/fixed/renewed-stop-swept.md)
@@ -1086,6 +1085,7 @@
 1. [`repair` of an unused copy advised only a rescue, for a table that it can write again](bugs/fixed/repair-of-a-copy-advises-a-rescue.md)
 1. [Every backup pass said to run `kedge repair`, which put nothing back](bugs/fixed/repair-skips-a-deleted-repos-derived-file.md)
 1. [Repeated uploads of one LFS object held up other clients' pushes](bugs/fixed/repeated-lfs-uploads-hold-up-pushes.md)
+1. [A repeated purge can report a repository that the first rightly passed over](bugs/fixed/repeated-purge-suspects-more.md)
 1. [A repeated raise to level 10 did not finish the notes of the audit trail](bugs/fixed/repeated-raise-leaves-the-audit-trail-unguarded.md)
 1. [A store that held only writes could fail `/readyz`](bugs/fixed/repeats-starve-pings.md)
 1. [A mirror that had been replaced deleted a ref that Kedge owned](bugs/fixed/replaced-mirror-goes-on.md)
