@@ -68,6 +68,8 @@ var fieldFates = map[string]fate{
 	"Log.PendingLFS":       ofLog,
 	"Log.Claim":            ofLog,
 	"Log.Erased":           ofLog,
+	"Log.ErasedGap":        ofLog,
+	"Log.ErasedLenders":    ofLog,
 	"Log.EndedMirrors":     ofLog,
 
 	"Log.Banned.Objects":    ofGit,

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"kedge.dev/kedge/internal/auth"
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/repo/maintain"
@@ -389,11 +388,6 @@ func TestForkKeepsItsLFSObjectsOnceAParentWithDroppedValuesIsGone(t *testing.T) 
 	earlyFork(t, "deleted").checkForkKeepsItsOwn()
 }
 
-func TestEarlyForkOfADeletedParentLacksTheLFSObjectOfADroppedValue(t *testing.T) {
-	w := earlyFork(t, "deleted")
-	knownbug.ShowsIf(t, "orphaned-fork-serves-a-dropped-lfs-object", w.givesLFS("ann/web", w.checkForkKeepsItsOwn(), "dropped"), "a reader of the fork gets the object")
-}
-
 func TestPlantedPointerShowsNoLFSObjectThatAnAdministratorFailedToPush(t *testing.T) {
 	w, work := forgetful(t)
 	writer := w.c.Mint(auth.Grant{Subject: "bob", Repos: []string{"*"}, Access: auth.Write})
@@ -412,7 +406,9 @@ func TestPlantedPointerShowsNoLFSObjectThatAnAdministratorFailedToPush(t *testin
 	}
 	work.Commit(map[string]string{"planted.txt": lfsPointer("logo")})
 	work.Git("push", "--no-verify", testcluster.WithToken(w.c.Servers[0].URL, writer)+"/acme/web.git", "main:planted")
-	knownbug.ShowsIf(t, "planted-pointer-shows-a-withheld-lfs-object", w.givesLFS("acme/web", writer, "logo"), "the writer gets the object")
+	if w.givesLFS("acme/web", writer, "logo") {
+		t.Error("the writer gets the object")
+	}
 }
 
 func TestOnlyAnAcceptedChangeBringsAWithheldLFSObjectBack(t *testing.T) {

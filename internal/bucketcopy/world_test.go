@@ -187,7 +187,7 @@ func (s *site) tableLFS(repo wal.Repo) {
 	defer log.Close()
 	snap := must(log.Confirm(s.Context()))
 	defer snap.Release()
-	must(log.Propose(s.Context(), snap.State, must(catalog.Flush(s.Context(), s.bucket, snap.State))))
+	must(log.Propose(s.Context(), snap.State, must(catalog.Flush(s.Context(), s.bucket, wal.NewestFormat, snap.State))))
 }
 
 func (s *site) fork(parent, name string) {

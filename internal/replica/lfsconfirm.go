@@ -67,7 +67,7 @@ func (s *Snapshot) nameAgain(ctx context.Context, keys []wal.LFSKey) (entries []
 	isInherited := func(key wal.LFSKey) bool { return key.Incarnation != s.NewLFSKey("").Incarnation }
 	isFull := len(s.LineageToPush()[0].LFS.Recent)+len(keys) > wal.MaxRecentLFS
 	if len(keys) > maxConfirmingEntries || isFull || slices.ContainsFunc(keys, isInherited) {
-		e, err := catalog.Flush(ctx, s.replica.set.config.Bucket, s.State, keys...)
+		e, err := catalog.Flush(ctx, s.replica.set.config.Bucket, s.Head.Index.Format, s.State, keys...)
 		return []wal.Entry{e}, err
 	}
 	for _, key := range keys {

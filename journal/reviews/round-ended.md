@@ -123,7 +123,7 @@ They are worst first. "Impossible" is each entry's own argument. "No time" means
 | broken promise | [brief-write-outage-refuses-pushes](../bugs/fixed/brief-write-outage-refuses-pushes.md) | no time |
 | broken promise | [overload-slows-the-failover](../bugs/fixed/overload-slows-the-failover.md) | no time (less patience was tried and failed) |
 | broken promise | [backlog-after-an-outage](../bugs/open/backlog-after-an-outage.md) | tried and failed (some backlog is always too large) |
-| broken promise | [repeated-purge-suspects-more](../bugs/open/repeated-purge-suspects-more.md) | no time (needs a new format) |
+| broken promise | [repeated-purge-suspects-more](../bugs/fixed/repeated-purge-suspects-more.md) | no time (needs a new format) |
 | broken promise | [gc-returns-with-garbage](../bugs/open/gc-returns-with-garbage.md) | impossible |
 | broken promise | [stopped-reader-holds-a-drain](../bugs/open/stopped-reader-holds-a-drain.md) | impossible (a shorter credit was tried and failed) |
 | broken promise | [answer-that-cannot-be-marked](../bugs/open/answer-that-cannot-be-marked.md) | impossible (reading ahead was tried and failed) |

@@ -37,7 +37,7 @@ func TestCatalogAgreesWithAMap(t *testing.T) {
 		want[key.OID], oids = key, append(oids, oidOf(n))
 		log(wal.Entry{AddLFS: &wal.AddLFS{Key: key, Folder: s.LFSFolder()}}, nil)
 		if len(s.LFS.Recent) == 4*catalog.DueKeys {
-			log(catalog.Flush(t.Context(), b, s))
+			log(catalog.Flush(t.Context(), b, wal.NewestFormat, s))
 		}
 	}
 	lineage, tables := s.LineageToPush(), len(s.LFS.Tables)

@@ -83,7 +83,9 @@ func WithListed(c wal.Catalog, named, listed []wal.LFSKey) []wal.LFSKey {
 	}
 	for _, key := range listed {
 		if !isNamed[key] {
-			key.Private.Unconfirmed = slices.ContainsFunc(c.Tables, func(t wal.LFSTable) bool { return t.MayHaveUnconfirmed(key) })
+			mayBeConfirmed := len(c.Tables) == 0 || slices.ContainsFunc(c.Tables, func(t wal.LFSTable) bool { return t.MayHaveConfirmed(key) })
+			key.Private.Unconfirmed = (key.IsPrivate() && !mayBeConfirmed) ||
+				slices.ContainsFunc(c.Tables, func(t wal.LFSTable) bool { return t.MayHaveUnconfirmed(key) })
 			named = append(named, key)
 		}
 	}

@@ -21,7 +21,8 @@ const (
 )
 
 // Flush stores a table with some keys and the recent ones of the catalog that takes uploads, and returns the entry that links it.
-func Flush(ctx context.Context, b bucket.Bucket, s *wal.State, more ...wal.LFSKey) (wal.Entry, error) {
+// That will have at least the format f.
+func Flush(ctx context.Context, b bucket.Bucket, f wal.Format, s *wal.State, more ...wal.LFSKey) (wal.Entry, error) {
 	lineage := s.LineageToPush()
 	lineage[0].LFS.Recent = slices.Concat(lineage[0].LFS.Recent, more)
 	c := lineage[0].LFS
@@ -37,12 +38,12 @@ func Flush(ctx context.Context, b bucket.Bucket, s *wal.State, more ...wal.LFSKe
 	if err != nil {
 		return wal.Entry{}, err
 	}
-	return rewrite(ctx, b, s, &wal.RewriteLFS{Keep: uint32(keep)}, keys)
+	return rewrite(ctx, b, f, s, &wal.RewriteLFS{Keep: uint32(keep)}, keys)
 }
 
 // Replace is Flush for tables that replace the whole catalog. Keys must name all its objects, and be of a catalog that
 // says which are hidden. Of several for one, the first counts.
-func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, of wal.Catalog, keys []wal.LFSKey) (wal.Entry, error) {
+func Replace(ctx context.Context, b bucket.Bucket, f wal.Format, s *wal.State, of wal.Catalog, keys []wal.LFSKey) (wal.Entry, error) {
 	keys = firstOfEach(of, slices.Clone(keys))
 	copies := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return !key.Format4 && key.Incarnation == s.NewLFSKey("").Incarnation })
 	count, err := CountFormat4(ctx, b, s.LineageToPush())
@@ -50,10 +51,10 @@ func Replace(ctx context.Context, b bucket.Bucket, s *wal.State, of wal.Catalog,
 		return wal.Entry{}, err
 	}
 	hasPrivate := slices.ContainsFunc(keys, func(key wal.LFSKey) bool { return key.Private.Unconfirmed })
-	return rewrite(ctx, b, s, &wal.RewriteLFS{Complete: count == Count{}, Copies: copies, HasPrivate: hasPrivate}, keys)
+	return rewrite(ctx, b, f, s, &wal.RewriteLFS{Complete: count == Count{}, Copies: copies, HasPrivate: hasPrivate}, keys)
 }
 
-func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteLFS, keys []wal.LFSKey) (wal.Entry, error) {
+func rewrite(ctx context.Context, b bucket.Bucket, f wal.Format, s *wal.State, r *wal.RewriteLFS, keys []wal.LFSKey) (wal.Entry, error) {
 	c := s.LineageToPush()[0].LFS
 	r.Old = c.TableKeys()
 	r.Absorbed = uint32(len(c.Recent))
@@ -62,6 +63,9 @@ func rewrite(ctx context.Context, b bucket.Bucket, s *wal.State, r *wal.RewriteL
 		table, data := wal.NewLFSTable(s.Repo.NewKey(s.Generation, wal.KindLFSTable), part)
 		if err := b.Put(ctx, table.Link.Key, bytes.NewReader(data), table.Link.Size); err != nil {
 			return wal.Entry{}, fmt.Errorf("store a table of LFS objects: %w", err)
+		}
+		if f >= wal.Format10 {
+			table.Confirmed = wal.FilterConfirmed(part)
 		}
 		r.New = append(r.New, table)
 		e.Own = append(e.Own, wal.OwnFile{Link: table.Link, Content: bytes.NewReader(data)})

@@ -74,8 +74,11 @@ type LogFacts struct {
 	PendingLFS Catalog `cbor:"111,keyasint,omitzero"`
 	// Claim says which spelling of the name may be created.
 	Claim Claim `cbor:"130,keyasint,omitzero"`
-	// Erased is the lineage of the last repository that a [Purge] has erased, unless that came before format 7, or its [Line] was gapped.
+	// Erased is the lineage of the last repository that a [Purge] has erased, unless that came before format 7, or before format 10 and its [Line] was gapped.
 	Erased []Ancestor `cbor:"240,keyasint,omitempty"`
+	// ErasedGap and ErasedLenders are what such a line has beside its lineage.
+	ErasedGap     uint64 `cbor:"1511,keyasint,omitempty"`
+	ErasedLenders []Repo `cbor:"1512,keyasint,omitempty"`
 	// Banned is what no repository of the name may be given again.
 	Banned Bans `cbor:"180,keyasint,omitzero"`
 	// EndedMirrors keeps a mirror that is started again from taking the name back.

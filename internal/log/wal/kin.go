@@ -79,21 +79,29 @@ func (s *State) LastLine() Line {
 		}
 		return l
 	}
-	var version uint64
+	version := s.Log.ErasedGap
 	for _, a := range s.Log.Erased {
 		version += uint64(a.Through)
 	}
-	return newLine(s.Log.Erased, version, nil, nil)
+	l := newLine(s.Log.Erased, version, nil, nil)
+	l.lenders = slices.Clip(s.Log.ErasedLenders)
+	return l
 }
 
 // noteErased precedes the erasure of a deleted repository.
 func (s *State) noteErased(e *Entry) {
-	s.Log.Erased = nil
-	if e.Format.Legacy().NoErasedLineage || s.Line().Gapped() {
+	line := s.Line()
+	s.Log.Erased, s.Log.ErasedGap, s.Log.ErasedLenders = nil, 0, nil
+	if e.Format.Legacy().NoErasedLineage || (line.Gapped() && e.Format < Format10) {
 		return
 	}
+	s.Log.ErasedGap, s.Log.ErasedLenders = line.gap, line.lenders
 	for _, a := range s.Lineage() {
-		s.Log.Erased = append(s.Log.Erased, Ancestor{Incarnation: a.Incarnation, Through: a.Through, Undeleted: a.Undeleted})
+		kept := Ancestor{Incarnation: a.Incarnation, Through: a.Through, Undeleted: a.Undeleted}
+		if line.Gapped() { // Whether it had LFS objects says whether it could have been left out.
+			kept.Uploads, kept.Unfinished, kept.LFS.Folder = a.Uploads, a.Unfinished, a.LFS.Folder
+		}
+		s.Log.Erased = append(s.Log.Erased, kept)
 	}
 }
 

@@ -2,6 +2,8 @@ package wal
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -22,6 +24,44 @@ type LFSTable struct {
 	Len   int         `cbor:"3,keyasint"`
 	// Unconfirmed has hashes that cover its unconfirmed keys, which only format 10 has. A listing could not tell them if the table were lost.
 	Unconfirmed []uint64 `cbor:"4,keyasint,omitempty"`
+	// Confirmed, from format 10 on, is a Bloom filter of its other private keys. A listing could not tell those from uploads that were never logged.
+	Confirmed []byte `cbor:"5,keyasint,omitempty"`
+}
+
+// That filter has filterBytesPerKey for each key, up to maxFilterBytes. It then takes about one other key in 170,000 for one of its own.
+const (
+	filterBytesPerKey = 4
+	maxFilterBytes    = 32 << 10
+)
+
+// bitsIn returns the key's places in a filter.
+func (k LFSKey) bitsIn(filter []byte) (bits [sha256.Size / 4]uint32) {
+	sum := sha256.Sum256([]byte(k.String()))
+	for i := range bits {
+		bits[i] = binary.BigEndian.Uint32(sum[4*i:]) % uint32(8*len(filter))
+	}
+	return bits
+}
+
+// FilterConfirmed returns the [LFSTable.Confirmed] of some keys.
+func FilterConfirmed(keys []LFSKey) []byte {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(k LFSKey) bool { return !k.IsPrivate() || k.Private.Unconfirmed })
+	filter := make([]byte, min(filterBytesPerKey*(len(keys)+1), maxFilterBytes))
+	for _, key := range keys {
+		for _, bit := range key.bitsIn(filter) {
+			filter[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	return filter
+}
+
+// MayHaveConfirmed reports whether the table may name a private key as confirmed. It is never false for one that it does.
+func (t LFSTable) MayHaveConfirmed(key LFSKey) bool {
+	if len(t.Confirmed) == 0 {
+		return true
+	}
+	bits := key.bitsIn(t.Confirmed)
+	return !slices.ContainsFunc(bits[:], func(bit uint32) bool { return t.Confirmed[bit/8]&(1<<(bit%8)) == 0 })
 }
 
 // maxUnconfirmed bounds [LFSTable.Unconfirmed].

@@ -156,12 +156,12 @@ func (p *Push) attempt(s *State, e *Entry) (Verdict, error) {
 	return s.accept(e, Event{Kind: EventPush, Updates: p.Updates, Options: p.Options})
 }
 
-// Try returns the verdict that a push which only deletes would get at the state's position.
-func (s *State) Try(p *Push, actor string) (Verdict, error) {
+// Try returns the verdict that a client's push would get at the state's position, its objects aside.
+func (s *State) Try(p *Push, actor string, format Format) (Verdict, error) {
 	if s.Life != Alive {
 		s = NewState(s.Repo)
 	}
-	return p.check(s, &Entry{Actor: actor, Since: s.Position})
+	return p.check(s, &Entry{Actor: actor, Since: s.Position, Format: format})
 }
 
 // checkObjects returns [Stale] if the push's objects may have been collected.

@@ -246,7 +246,7 @@ func (c copier) copyLFS(ctx context.Context, fork *wal.Fork) ([]string, error) {
 		return nil, err
 	}
 	was := fork.Ancestors[0].LFS
-	e, err := catalog.Replace(ctx, c.Bucket, c.state, was, keys)
+	e, err := catalog.Replace(ctx, c.Bucket, c.Replica.Format(), c.state, was, keys)
 	if err != nil {
 		return nil, err
 	}

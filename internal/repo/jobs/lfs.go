@@ -120,7 +120,7 @@ func (j *Job) CompleteLFS(ctx context.Context, snap *replica.Snapshot) error {
 	if err != nil || (!isComplete && named >= len(keys)) { // A new table would say nothing new.
 		return err
 	}
-	e, err := catalog.Replace(ctx, j.Bucket, snap.State, snap.LFS, keys)
+	e, err := catalog.Replace(ctx, j.Bucket, j.Replica.Format(), snap.State, snap.LFS, keys)
 	if err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (j *Job) namesAllLFS(ctx context.Context, snap *replica.Snapshot, keys []wa
 
 // ReplaceLFS gives a living repository a catalog of those keys. Copies is the ones that were stored for it.
 func (j *Job) ReplaceLFS(ctx context.Context, s *wal.State, keys []wal.LFSKey, copies ...string) error {
-	e, err := catalog.Replace(ctx, j.Bucket, s, s.LineageToPush()[0].LFS, keys)
+	e, err := catalog.Replace(ctx, j.Bucket, j.Replica.Format(), s, s.LineageToPush()[0].LFS, keys)
 	if err != nil {
 		return err
 	}

@@ -183,7 +183,7 @@ func (w *world) collectWith(d *dropper) error {
 	d.intercept(s, kill)
 	j := s.newJob(testRepo, jobs.RequestedAttempts, nil)
 	err := j.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		e, err := catalog.Flush(ctx, j.Bucket, snap.State)
+		e, err := catalog.Flush(ctx, j.Bucket, wal.NewestFormat, snap.State)
 		if err != nil {
 			return err
 		}

@@ -113,7 +113,9 @@ func TestNoChangeSucceedsWithoutAWriteThatTheStoreDropsBeforeItsSwap(t *testing.
 			})
 		}, []string{"hooks"}},
 		"catalog": {testRepo, pushed, func(s *server) error {
-			return s.tryLog(func(state *wal.State) wal.Entry { return must(catalog.Flush(s.Context(), s.client, state)) })
+			return s.tryLog(func(state *wal.State) wal.Entry {
+				return must(catalog.Flush(s.Context(), s.client, wal.NewestFormat, state))
+			})
 		}, []string{string(wal.KindLFSTable)}},
 		"fork that has lost its pins": {child, func(w *world) {
 			s := w.start()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/wal"
@@ -167,7 +166,9 @@ func TestPurgeThatErasesAShortenedLineSaysTheSameAgain(t *testing.T) {
 		purged.purgeWholly(request)
 		again = must(purged.tryPurge(w.Context(), request))
 	})
-	knownbug.ShowsIf(t, "repeated-purge-suspects-more", len(again.Unreached) > 0, "the second run reports the parent's other fork")
+	if len(again.Unreached) > 0 {
+		t.Errorf("the second run reports %v", again.Unreached)
+	}
 }
 
 // Only a shared commit shows the twin to be kin, and the purge erases that with the deleted repository.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/bucket/buckettest"
 	"kedge.dev/kedge/internal/git"
@@ -162,7 +161,7 @@ func shownAfterARebuild(t *testing.T, unlogged ...string) (shown []string) {
 				s.log(wal.Entry{Actor: "ann", AddLFS: &wal.AddLFS{Key: key, Folder: s.state().LFSFolder()}})
 			}
 		}
-		s.log(must(catalog.Flush(w.Context(), s.bucket, s.state())))
+		s.log(must(catalog.Flush(w.Context(), s.bucket, wal.NewestFormat, s.state())))
 		s.pointToLFS("early")
 		s.loseLFS(s.state().LFS.TableKeys()...)
 		must(0, s.repairWithNoCopy())
@@ -189,9 +188,7 @@ func TestRebuiltTableConfirmsNoUploadThatHadAnothersPointer(t *testing.T) {
 }
 
 func TestRebuiltTableConfirmsNoUploadThatWasNeverLogged(t *testing.T) {
-	shown := shownAfterARebuild(t, "early", "late")
-	if !slices.Contains(shown, "meant") || slices.Contains(shown, "late") {
-		t.Fatalf("Bob finds %q; want the one that Ann meant, and not the one that he points to afterwards", shown)
+	if shown := shownAfterARebuild(t, "early", "late"); !slices.Equal(shown, []string{"meant"}) {
+		t.Errorf("Bob finds %q; want only the one that Ann meant", shown)
 	}
-	knownbug.ShowsIf(t, "rebuilt-lfs-table-shows-an-unlogged-upload", slices.Contains(shown, "early"), "Bob gets Ann's object")
 }

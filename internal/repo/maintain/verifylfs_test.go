@@ -48,7 +48,7 @@ func (s *server) uploadAsFormat4(content string) string {
 // uploadIntoTable leaves an object that only a table names.
 func (s *server) uploadIntoTable(content string) string {
 	key := s.uploadLFS(content)
-	s.log(must(catalog.Flush(s.Context(), s.bucket, s.state())))
+	s.log(must(catalog.Flush(s.Context(), s.bucket, wal.NewestFormat, s.state())))
 	return key
 }
 

@@ -103,7 +103,12 @@ func (c collector) onlyDropped(ctx context.Context, snap *replica.Snapshot, hori
 		return nil, nil, err
 	}
 	all, source, err := mark(files, droppedIDs(snap.State))
-	return source, func(yield func(pack.Object, error) bool) {
+	return source, liveOnlyIn(all, public), err
+}
+
+// liveOnlyIn yields what one survey has marked, and another has not.
+func liveOnlyIn(all, public *prune.Survey) iter.Seq2[pack.Object, error] {
+	return func(yield func(pack.Object, error) bool) {
 		for o, err := range all.Live.All() {
 			isPublic := false
 			if err == nil {
@@ -113,7 +118,7 @@ func (c collector) onlyDropped(ctx context.Context, snap *replica.Snapshot, hori
 				return
 			}
 		}
-	}, err
+	}
 }
 
 func noIDs(func(git.ID, error) bool) {}

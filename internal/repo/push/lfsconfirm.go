@@ -29,6 +29,9 @@ func (a *Addition) ConfirmLFS(ctx context.Context, t Target, since wal.Position,
 			return ErrDeleted
 		}
 		entries, err := s.ConfirmLFS(ctx, a.reader(), oids)
+		if err == nil && len(entries) > 0 && a.judge != nil {
+			err = a.judge(s.State)
+		}
 		for i := 0; i < len(entries) && err == nil; i++ {
 			var verdict wal.Verdict
 			entries[i].Actor, entries[i].Since = a.Actor, s.Position
@@ -41,6 +44,18 @@ func (a *Addition) ConfirmLFS(ctx context.Context, t Target, since wal.Position,
 		}
 		return err
 	})
+}
+
+// judgeBeforeOffer refuses an administrator's push as a confirmed state would. Once its withheld objects are offered, any pointer shows them.
+func (p *pusher) judgeBeforeOffer(s *wal.State) error {
+	if p.Rights != wal.MayChangeDefault || s.Dropped.From == 0 || p.Wait != nil {
+		return nil
+	}
+	verdict, err := s.Try(&wal.Push{Updates: p.Updates, Options: p.Options, Rights: p.Rights}, p.Actor, p.replica.Format())
+	if err == nil && verdict.Code != wal.Accepted {
+		return refusalOf(verdict)
+	}
+	return err
 }
 
 // confirmReceivedLFS is [Addition.ConfirmLFS] for the pointers in a pack that has been checked against a snapshot.

@@ -126,7 +126,7 @@ func Do(ctx context.Context, c Target, r Request) (position wal.Position, err er
 // log takes the second and third steps, once.
 func (p *pusher) log(ctx context.Context, terms LFSTerms) (wal.Position, error) {
 	if p.Stack == nil && p.Queue == nil { // Each landing has confirmed its own. Before a later attempt, a collection may have withheld some.
-		by := Addition{Actor: p.Actor, Administers: terms.Administers}
+		by := Addition{Actor: p.Actor, Administers: terms.Administers, judge: p.judgeBeforeOffer}
 		if err := by.confirmReceivedLFS(ctx, p.replica, p.snapshot, p.Since, p.result); err != nil {
 			return 0, err
 		}
@@ -148,7 +148,7 @@ func Try(ctx context.Context, c Target, r Request) (position wal.Position, err e
 		return 0, err
 	}
 	err = c.WithSnapshot(ctx, c.Confirm, nil, func(s *replica.Snapshot) error {
-		verdict, err := s.Try(&wal.Push{Updates: r.Updates, Options: r.Options, Rights: r.Rights}, r.Actor)
+		verdict, err := s.Try(&wal.Push{Updates: r.Updates, Options: r.Options, Rights: r.Rights}, r.Actor, c.Format())
 		if err == nil && verdict.Code != wal.Accepted {
 			return refusalOf(verdict)
 		}

@@ -118,7 +118,7 @@ func (x *exchange) makeRoom(ctx context.Context, s *replica.Snapshot) error {
 		return nil
 	}
 	defer x.flushing.Delete(x.repo)
-	e, err := catalog.Flush(ctx, x.Bucket, s.State)
+	e, err := catalog.Flush(ctx, x.Bucket, x.caller.Format(), s.State)
 	if err == nil {
 		_, err = x.caller.Propose(ctx, s.State, e) // It does not matter if a rival's comes first.
 	}
