@@ -10,6 +10,7 @@ import (
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/log/loss"
 	"kedge.dev/kedge/internal/log/wal"
+	"kedge.dev/kedge/internal/replica"
 )
 
 // If the store has lost a file of upkeep, the files that it replaced are the last to have its content. So no sweep takes them then.
@@ -59,7 +60,7 @@ func (p *sweepPlan) checkRestated(ctx context.Context, page []bucket.Info) error
 		return fmt.Errorf("the sweep keeps what has been replaced, since %w", lost)
 	}
 	// Only a read shows other damage, and this asks about those that reads have put in question.
-	if lost, ok := errors.AsType[*loss.Error](p.Replica.CheckWhole(ctx, p.state)); ok && p.restated[lost.Link.Key].Valid() {
+	if lost, ok := errors.AsType[*loss.Error](p.Replica.CheckWhole(ctx, p.state)); ok && p.restated[lost.Link.Key].Valid() && !p.isInGraph(ctx, lost) {
 		return keeps(lost)
 	}
 	missing, err := p.Replica.Missing(ctx, slices.Collect(maps.Values(p.unseen)))
@@ -77,4 +78,14 @@ func (p *sweepPlan) checkRestated(ctx context.Context, page []bucket.Info) error
 	p.cut = nil
 	clear(p.unseen)
 	return nil
+}
+
+// isInGraph reports whether a pack's damage was met in its graph, which has nothing that the replaced files could give back.
+func (p *sweepPlan) isInGraph(ctx context.Context, lost *loss.Error) (is bool) {
+	_ = p.Confirmed(ctx, func(ctx context.Context, snap *replica.Snapshot) error { // In doubt they stay.
+		files, err := snap.Files(ctx, []*wal.Pack{{Link: p.restated[lost.Link.Key]}})
+		is = err == nil && lost.Damaged && files[0].GraphBytes() > 0 && !files[0].HasGraph()
+		return nil
+	})
+	return is
 }
