@@ -663,6 +663,7 @@
 1. [An administrator could make a protected branch beside a writer's origin/NAME](bugs/fixed/administrator-branches-behind-an-alias.md)
 1. [A repository's administrator could waive a check that protects the server](bugs/fixed/admit-expansion.md)
 1. [A writer could plant origin/NAME before its branch, or HEAD before a protection](bugs/fixed/alias-made-before-its-protection.md)
+1. [A mirror that kept following never withheld what its source had dropped](bugs/fixed/busy-mirror-serves-dropped-values-for-good.md)
 1. [A change that is on its way to the log applies though its token has been revoked](bugs/fixed/change-outruns-a-revocation.md)
 1. [Access was checked when a request arrived, and acted on later](bugs/fixed/checked-early-used-late.md)
 1. [A path with `..` took the Go client to another repository](bugs/fixed/client-path-leaves-repository.md)

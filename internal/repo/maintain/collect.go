@@ -63,14 +63,16 @@ func (c collector) expireAt(ctx context.Context, snap *replica.Snapshot, packs [
 	return cmp.Or(err, look(ctx))
 }
 
-// collectYoung closes the generation, and begins a collection if one is worthwhile.
-//
-// A collection reads all that is retained, so it waits until the newly expired
-// positions number half the retained ones. It writes no more than it frees, so all collections together
-// write no more than was pushed.
+// isWorthwhile is about a routine collection. That reads all that is retained, so it waits until the newly expired positions number half the retained ones.
+func (c collector) isWorthwhile(s *wal.State) bool {
+	horizon := c.horizon(s)
+	return 2*(horizon-s.Expired) >= s.Position-horizon && !c.waitsForLevel(s)
+}
+
+// collectYoung closes the generation, and begins a collection if one is worthwhile. That writes no more than it frees,
+// so all collections together write no more than was pushed.
 func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) error {
-	horizon := c.horizon(snap.State)
-	if 2*(horizon-snap.Expired) < snap.Position-horizon || c.waitsForLevel(snap.State) {
+	if !c.isWorthwhile(snap.State) {
 		return c.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	}
 	if !c.limits.isLarge(snap.State) {

@@ -120,7 +120,10 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	if err := r.Step(ctx, jobs.TaskRescue, c.drop); err != nil {
 		return nil, err
 	}
-	closed := false
+	var (
+		closed, withholds bool
+		errInherited      error
+	)
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
 		gap := min(max(r.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
 		if snap.Life != wal.Alive || snap.Timeline.Ago(gap) < max(snap.Closed, snap.Born) {
@@ -146,7 +149,13 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 			return err
 		}
 		c = heeding.sparingUnmarked()
-		err = c.collectYoung(ctx, snap)
+		if withholds = c.isWorthwhile(snap.State) && mayWithhold(snap.State); withholds {
+			c.inherited, errInherited = c.droppedByAncestors(ctx)
+			c.withholdExpired(ctx)
+			err = c.Step(ctx, jobs.TaskCollect, c.collectYoung)
+		} else {
+			err = c.collectYoung(ctx, snap)
+		}
 		closed = err == nil
 		return err
 	})
@@ -155,6 +164,9 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 	}
 	if err := r.Step(ctx, jobs.TaskRescue, c.drop); err != nil {
 		return nil, err
+	}
+	if withholds {
+		c.unwithheld(errors.Join(errInherited, c.withholdLFS(ctx)))
 	}
 	errOther := errors.Join(c.expire(ctx), r.Forks.Release(ctx, r.Job, false))
 	plan, err := planSweep(ctx, r.job)
