@@ -518,6 +518,7 @@
 1. [The list of forks leaves out one whose index is lost](bugs/fixed/lost-fork-is-not-listed.md)
 1. [`repo list` omits a repository whose index is lost](bugs/fixed/lost-index-is-not-listed.md)
 1. [`verify` said that a fork had lost a pin that it still had](bugs/fixed/marked-membership-called-lost.md)
+1. [A comparison said that a change may land on a branch that takes only its queue's](bugs/fixed/may-land-ignores-the-queue.md)
 1. [A late merge landed a source that was made or deleted after its position](bugs/fixed/merge-lands-another-source.md)
 1. [Among over a million unfolded packs, acknowledged commits were not found](bugs/fixed/million-unfolded-packs.md)
 1. [A mirror said that the source lacked an LFS object that the target had refused](bugs/fixed/mirror-blames-the-source-for-a-refused-lfs-object.md)

@@ -17,7 +17,8 @@ type Prospect struct {
 	MayLand        bool            `json:"may_land"`
 	// Hindrance says why not.
 	Hindrance string `json:"landing_obstacle,omitempty"`
-	// IsForOthers says that only the caller's rights are in the way.
+	// IsReady says that nothing is in the way but the queue or the caller's rights, and IsForOthers that those rights are.
+	IsReady     bool `json:"-"`
 	IsForOthers bool `json:"-"`
 	// LandedAs is the commit by which the target already has the source, if it has.
 	LandedAs git.ID `json:"landed_as,omitzero"`
@@ -71,7 +72,11 @@ func ProspectOf(r *Repository, caller *access.Caller, target, source string, c C
 			return p, err
 		}
 		p.Hindrance = whyBarred(r, caller, branch, c.Source.ID)
-		p.MayLand, p.IsForOthers = p.Hindrance == "", p.Hindrance != ""
+		p.IsReady, p.IsForOthers = true, p.Hindrance != ""
+		if p.HasQueue && !p.IsForOthers {
+			p.Hindrance = "the change is ready, but the target takes it only by its merge queue; land it with wait_for_checks"
+		}
+		p.MayLand = p.Hindrance == ""
 	}
 	return p, nil
 }

@@ -169,10 +169,10 @@ func TestCompareKnowsWhatTheQueueHasFound(t *testing.T) {
 	}
 	const dropped = "^This cannot land the queue has dropped it: .*: ci;"
 	lone := s.propose("lone", "ci", "docs")
-	want("source=lone", true, "^This may join the merge queue$")
+	want("source=lone", false, "^This may join the merge queue$")
 	s.enqueue("lone", "main")
 	candidate := s.candidateOf("lone")
-	want("source=lone", true, "^This is waiting to land Its landing waits for the candidate "+candidate.String()[:8])
+	want("source=lone", false, "^This is waiting to land Its landing waits for the candidate "+candidate.String()[:8])
 	s.report(candidate, "failure", "ci")
 	want("source=lone", false, dropped)
 	want("source="+lone.String(), false, dropped)
