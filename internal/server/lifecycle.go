@@ -16,7 +16,6 @@ import (
 	"kedge.dev/kedge/internal/log/fence"
 	"kedge.dev/kedge/internal/log/wal"
 	"kedge.dev/kedge/internal/replica"
-	"kedge.dev/kedge/internal/server/duty"
 	"kedge.dev/kedge/internal/server/flow"
 )
 
@@ -124,8 +123,7 @@ const diskWatchGaps = 3
 func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 	ticker := time.NewTicker(watchGap)
 	defer ticker.Stop()
-	fitness := duty.Watch(s.bucket, s.cluster, s.Log)
-	defer fitness.Close()
+	defer s.fitness.Close()
 	for ticks, astray, diskFault := 0, false, ""; ; ticks++ {
 		select {
 		case <-ctx.Done():
@@ -141,7 +139,7 @@ func (s *server) watchStorage(ctx context.Context, failed <-chan error) error {
 			diskFault = s.diskFault()
 		}
 		// Storage is only asked after it has failed, so an idle server is silent.
-		s.cluster.SetReady(diskFault == "" && !fitness.StandsAside() && (!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil))
+		s.cluster.SetReady(diskFault == "" && !s.fitness.StandsAside() && (!s.bucket.LastCallFailed() || s.bucket.Ready(ctx) == nil))
 		if s.pinned.Astray() && !astray && !s.fence.Stopped() {
 			s.Log.Error(otherStore)
 		}
@@ -178,6 +176,8 @@ func (s *server) unready(ctx context.Context) string {
 		return otherStore
 	case err != nil:
 		return "storage is unreachable"
+	case s.fitness != nil && s.fitness.IsReplaced():
+		return "storage fails this server, and serves most others"
 	}
 	return s.diskFault()
 }

@@ -57,6 +57,7 @@ import (
 	"kedge.dev/kedge/internal/server/api"
 	"kedge.dev/kedge/internal/server/console"
 	"kedge.dev/kedge/internal/server/console/survey"
+	"kedge.dev/kedge/internal/server/duty"
 	"kedge.dev/kedge/internal/server/flow"
 	"kedge.dev/kedge/internal/server/lfs"
 	"kedge.dev/kedge/internal/server/revocation"
@@ -146,8 +147,9 @@ type server struct {
 	pinned  *bucket.Pinned
 	served  *bucketcopy.Served
 	fence   *fence.Fence
-	// late is nil for a [Local] server.
-	late *lateStart
+	// late and fitness are nil for a [Local] server.
+	late    *lateStart
+	fitness *duty.Fitness
 	// rollups is nil for a [Local] server.
 	rollups     *rollup.Writer
 	level       *level.Level
@@ -204,6 +206,7 @@ func Run(ctx context.Context, config Config) error {
 	go s.late.watchOthers(ctx)
 	// Whoever finds the server ready can then read all that its start has logged.
 	s.Log.Info("serving", "name", s.Self.Name, "url", s.Self.URL, "release", version.Release)
+	s.fitness = duty.Watch(s.bucket, s.cluster, s.Log)
 	s.startup.finish(s.routes())
 	if err := s.watchStorage(ctx, failed); err != nil {
 		return err

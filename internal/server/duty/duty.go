@@ -82,6 +82,19 @@ func (f *Fitness) Close() {
 // StandsAside reports whether the server should be left out of the ranks.
 func (f *Fitness) StandsAside() bool { return f.aside.Load() }
 
+// IsReplaced reports whether the server stands aside, and most of its peers do not, so that they can take its clients too.
+func (f *Fitness) IsReplaced() bool {
+	if !f.aside.Load() {
+		return false
+	}
+	ranked := f.peers.Rank(trialCall)
+	fit := len(ranked)
+	if slices.Contains(ranked, f.peers.Self()) {
+		fit--
+	}
+	return 2*fit > len(f.peers.Members())-1
+}
+
 func (f *Fitness) watch() {
 	for seen := f.store.Failures(); clock.Sleep(f.ctx, lookGap); {
 		failures := f.store.Failures()
