@@ -44,6 +44,16 @@ type Spool struct {
 // Spool returns an empty Spool that spills into s.
 func (s *Space) Spool() *Spool { return &Spool{space: s} }
 
+// SpoolOnDisk returns a Spool of data that keeps only its last blocks on the heap, however small it is.
+func (s *Space) SpoolOnDisk(data []byte) (*Spool, error) {
+	spool := s.Spool()
+	if err := spool.spill(); err != nil {
+		return nil, err
+	}
+	_, err := spool.Write(data)
+	return spool, err
+}
+
 // SpoolOf returns a finished Spool of bytes that are in memory.
 func SpoolOf(data []byte) *Spool { return &Spool{tail: data} }
 

@@ -20,30 +20,33 @@ import (
 //
 // One owner's slow endpoints may fill all that. So there is as much spare room again, for owners that
 // keep no more than maxOwnerSpareBytes. A body that is larger by itself counts as that much there, and waits on the disk.
+// Four owners may fill that too. Others' bodies that fit their share then wait on the disk, up to maxDiskBytes in all.
 const (
 	smallBytes    = 128 << 10
 	maxBuilding   = 2
 	maxLargeBytes = 48 << 20
 
 	maxOwnerSpareBytes = maxLargeBytes / 4
+	maxDiskBytes       = 512 << 20
 )
 
 var errNoRoom = errors.New("other large deliveries are under way")
 
 // memory is the room for large deliveries.
 type memory struct {
-	building, bodies, spare *semaphore.Weighted
-	tempDir                 func() string
+	building, bodies, spare, disk *semaphore.Weighted
+	tempDir                       func() string
 
 	mu sync.Mutex
-	// byOwner has what each keeps, in either room.
+	// byOwner has what each keeps, in any room.
 	byOwner map[string]int64
 }
 
 func newMemory(tempDir func() string) *memory {
 	return &memory{
 		building: semaphore.NewWeighted(maxBuilding), bodies: semaphore.NewWeighted(maxLargeBytes),
-		spare: semaphore.NewWeighted(maxLargeBytes), tempDir: tempDir, byOwner: map[string]int64{},
+		spare: semaphore.NewWeighted(maxLargeBytes), disk: semaphore.NewWeighted(maxDiskBytes),
+		tempDir: tempDir, byOwner: map[string]int64{},
 	}
 }
 
@@ -95,8 +98,8 @@ func (m *memory) buildIn(ctx context.Context, write func(context.Context) ([]byt
 		space.Close()
 		leave()
 	}
-	spool := space.Spool()
-	if _, err := spool.Write(data); err != nil {
+	spool, err := space.SpoolOnDisk(data)
+	if err != nil {
 		release()
 		return nil, nil, err
 	}
@@ -113,7 +116,13 @@ func (m *memory) keep(owner string, size int64) (release func(), onDisk bool, er
 		room = m.spare
 		counted = min(size, maxOwnerSpareBytes)
 		onDisk = size > counted
-		if m.byOwner[owner]+counted > maxOwnerSpareBytes || !room.TryAcquire(counted) {
+		switch {
+		case m.byOwner[owner]+counted > maxOwnerSpareBytes:
+			return nil, false, errNoRoom
+		case room.TryAcquire(counted):
+		case size == counted && m.disk.TryAcquire(size):
+			room, onDisk = m.disk, true
+		default:
 			return nil, false, errNoRoom
 		}
 	}

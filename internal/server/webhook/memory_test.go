@@ -74,14 +74,49 @@ func TestSlowReceiversOfThreeOwnersLeaveRoomForAnothersLargeDelivery(t *testing.
 	}
 }
 
-func TestSlowReceiversOfFiveOwnersLeaveRoomForAnothersLargeDelivery(t *testing.T) {
-	m := newMemory(t.TempDir)
-	for _, owner := range []string{"a", "b", "c", "d", "e"} {
-		for err := error(nil); err == nil; {
-			_, _, err = m.keep(owner, maxOwnerSpareBytes)
+// fillRoom has so many owners keep all that they can.
+func fillRoom(m *memory, owners int, size int64) (releases []func()) {
+	for owner := range owners {
+		for {
+			release, _, err := m.keep(fmt.Sprint("slow", owner), size)
+			if err != nil {
+				break
+			}
+			releases = append(releases, release)
 		}
 	}
-	_, _, err := m.keep("other", smallBytes+1)
+	return releases
+}
+
+func TestSlowReceiversOfManyOwnersLeaveRoomForAnothersLargeDelivery(t *testing.T) {
+	for _, size := range []int64{smallBytes + 1, maxOwnerSpareBytes} {
+		dir := t.TempDir()
+		m, disk := newMemory(func() string { return dir }), scratch.Watch(dir, func() {}, func() bool { return false })
+		t.Cleanup(disk.Close)
+		releases := fillRoom(m, 40, maxOwnerSpareBytes)
+		if _, _, err := m.keep("probe", size); err != nil {
+			t.Fatalf("a body of %d bytes: %v", size, err)
+		}
+		body, release, inMemory, err := buildOf(t, m, "x", size)
+		if err != nil || inMemory() || disk.Bytes() < size-smallBytes {
+			t.Fatalf("a body of %d bytes: %v, with %d on the disk; want it to wait there", size, err, disk.Bytes())
+		}
+		if data, err := io.ReadAll(body); err != nil || !bytes.Equal(data, bytes.Repeat([]byte("x"), int(size))) {
+			t.Errorf("got %d bytes, %v; want the body", len(data), err)
+		}
+		for _, release := range append(releases, release) {
+			release()
+		}
+		if disk.Bytes() > 0 || !m.disk.TryAcquire(maxDiskBytes-size) {
+			t.Errorf("room has leaked, and the disk has %d bytes", disk.Bytes())
+		}
+	}
+}
+
+func TestSlowReceiversOfFiveOwnersLeaveRoomForAnothersHugeDelivery(t *testing.T) {
+	m := newMemory(t.TempDir)
+	fillRoom(m, 5, maxOwnerSpareBytes)
+	_, _, err := m.keep("other", maxOwnerSpareBytes+1)
 	knownbug.ShowsAs(t, "many-tenants-together", err, errNoRoom.Error())
 }
 
@@ -89,6 +124,7 @@ func TestOwnersTakeTurnsAtTheRoomThatSlowReceiversFill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slowOwners = 20
 		m, body := newMemory(t.TempDir), make([]byte, maxOwnerSpareBytes)
+		m.disk.TryAcquire(maxDiskBytes) // Yet other owners have that.
 		write := func(context.Context) ([]byte, error) { return body, nil }
 		ctx, stop := context.WithCancel(t.Context())
 		var senders sync.WaitGroup

@@ -248,6 +248,7 @@ func TestHookThatIsDeletedWhileItWaitsForRoomGetsNoPost(t *testing.T) {
 		s.log("team/app", wal.Entry{Push: &large})
 		s.memory.bodies.TryAcquire(maxLargeBytes)
 		s.memory.spare.TryAcquire(maxLargeBytes)
+		s.memory.disk.TryAcquire(maxDiskBytes)
 		s.committed("team/app")
 		time.Sleep(time.Minute)
 		s.log("team/app", wal.Entry{Unsubscribe: &wal.Unsubscribe{ID: "0"}})
