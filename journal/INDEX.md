@@ -1113,6 +1113,7 @@
 1. [A server that alone could not write started, and was ready](bugs/fixed/server-that-cannot-write-starts-and-is-ready.md)
 1. [A server that could not write stopped waiting landings](bugs/fixed/server-that-cannot-write-stops-queues.md)
 1. [A server that could not write one owner's keys kept that owner's waiting landings](bugs/fixed/server-that-fails-one-owner-stops-its-landings.md)
+1. [A server that could serve nothing stayed ready](bugs/fixed/server-that-serves-nothing-stays-ready.md)
 1. [A server's wrong clock kept a secret, and nothing could overrule it](bugs/fixed/servers-clock-puts-off-collection.md)
 1. [A shallow fetch looked for copied files in only one of the client's branches](bugs/fixed/shallow-fetch-sends-copies-again.md)
 1. [A push was taken for a copy of another at the same URL](bugs/fixed/shared-label-stops-a-push.md)
