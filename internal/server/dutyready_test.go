@@ -13,7 +13,8 @@ func (f *dutyFleet) countUnready() (count int) {
 		request := must(http.NewRequestWithContext(f.Context(), http.MethodGet, fmt.Sprintf("http://s%d/readyz", i), nil))
 		request.Close = true
 		response := must((&http.Transport{DialContext: f.dial}).RoundTrip(request))
-		if response.Body.Close(); response.StatusCode != http.StatusOK {
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK {
 			count++
 		}
 	}
