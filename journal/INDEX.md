@@ -1182,6 +1182,7 @@
 1. [A change could wait 45 s for its verdict, where 12 are promised](bugs/fixed/verdict-outlasts-its-promise.md)
 1. [`verify --server` always failed on a small cache](bugs/fixed/verify-needs-room-in-the-cache.md)
 1. [Requests that waited for memory from the first second of an outage were refused](bugs/fixed/wait-before-an-outage-is-noticed.md)
+1. [A waiting revert of a reverted change said that it had "already landed"](bugs/fixed/waiting-revert-of-nothing-misleads.md)
 1. [An honest revert in a busy lock file stopped a queue](bugs/fixed/waiting-revert-stops-a-queue.md)
 1. [Many watched repositories filled the memory before any was folded](bugs/fixed/watched-repositories-refuse-pushes.md)
 1. [Using a deleted repository's name again dropped its undelivered events](bugs/fixed/webhook-name-reuse.md)

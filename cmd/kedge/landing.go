@@ -47,14 +47,14 @@ func (c *addLandingCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return withPaths(err)
 		}
-		return c.tellOfWait(ctx, r, c.Repo, w, c.Follow)
+		return c.tellOfWait(ctx, r, c.Repo, w, c.Follow, "Nothing was changed: this has already landed on %s. If it has been reverted, land a new commit.")
 	})
 }
 
 var errWaitNeedsServer = errors.New("a landing waits on behalf of a token, and only servers land it: give --server and --token in place of --bucket")
 
-// tellOfWait prints a landing that has begun to wait, or else its outcome.
-func (f *remoteFlags) tellOfWait(ctx context.Context, r *admin.Remote, repo repoName, w client.Wait, follow bool) error {
+// tellOfWait prints a landing that has begun to wait, or else its outcome. It formats unchanged with the target.
+func (f *remoteFlags) tellOfWait(ctx context.Context, r *admin.Remote, repo repoName, w client.Wait, follow bool, unchanged string) error {
 	target := printable(w.Target)
 	if follow {
 		err := admin.Outlast(ctx, progress, func() (err error) {
@@ -69,7 +69,7 @@ func (f *remoteFlags) tellOfWait(ctx context.Context, r *admin.Remote, repo repo
 	case w.State == "dropped":
 		return fmt.Errorf("the landing was dropped: %s", printable(w.Reason))
 	case w.Unchanged:
-		return f.print(w, "Nothing was changed: this has already landed on %s. If it has been reverted, land a new commit.", target)
+		return f.print(w, unchanged, target)
 	case w.State == "landed":
 		return f.print(w, "Landed on %s as %s.", target, w.New)
 	}

@@ -39,11 +39,13 @@ func (c *revertCommand) Run(ctx context.Context) error {
 		case err != nil:
 			return withPaths(err)
 		case done.Unchanged:
-			return c.print(done, "Nothing was changed: %s no longer has those changes.", printable(c.Target))
+			return c.print(done, nothingToRevert, printable(c.Target))
 		}
 		return c.print(done, "Reverted on %s as %s.", printable(c.Target), done.ID)
 	})
 }
+
+const nothingToRevert = "Nothing was changed: %s no longer has those changes."
 
 func (c *revertCommand) wait(ctx context.Context, r *admin.Remote, revert client.Revert) error {
 	if c.Server == "" {
@@ -53,7 +55,7 @@ func (c *revertCommand) wait(ctx context.Context, r *admin.Remote, revert client
 	if err != nil {
 		return withPaths(err)
 	}
-	return c.tellOfWait(ctx, r, c.Repo, w, c.Follow)
+	return c.tellOfWait(ctx, r, c.Repo, w, c.Follow, nothingToRevert)
 }
 
 // withPaths adds those of a conflict to its error.

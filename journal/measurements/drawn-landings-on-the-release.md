@@ -11,7 +11,16 @@ Topic: around Git.
 
 The second row shows that it does not fail only for new words. A case stops at its first fault, so these runs say nothing of the other bugs.
 
-The test draws waiting landings only. Direct landings, fast-forwards, and reverts of a change that has merged the branch are not drawn, and have tests of their own.
+That test draws waiting landings only.
+
+## By every way
+
+`TestDrawnLandingsByEveryWayAgreeWithAModelAndGit` draws the rest, on a branch with no protection, with checks, and with a queue. Requests are direct or wait, by Git, from a branch or from a fork,
+and by all four strategies. Sources start from any value of `main`, share a file, build on each other, pull `main`, and undo a change by hand. It also draws repeats, reports, cancellations,
+force-pushes of a source and of `main`, and reverts. Stock Git makes each merge, rebase and revert. It lets one waiting landing pass at a time, so it has no candidate of several.
+
+It found no new fault in the servers, in 80 cases of 70 steps. Two failed because the test's commits were dated before their parents, which misleads `git rev-list`. They now have true dates.
+Its first model shared the servers' mistake about [a change that lands beneath another](../bugs/fixed/carried-change-is-called-dropped.md). With the right rule, three of its six cases fail on the code from before that fix.
 
 ## The scripts
 

@@ -63,6 +63,16 @@ func TestAdviceOnAQueuedBranchWorks(t *testing.T) {
 	administer(t, c, "import", "acme/web", backup, "--replace")
 }
 
+func TestWaitingRevertOfNothingDoesNotSayThatTheChangeHasLanded(t *testing.T) {
+	c := start(t, config{})
+	remote := c.Servers[0].Remote("acme/web")
+	work := seed(t, c, remote, files{"f": "1"})
+	bad := work.Commit(files{"f": "2"}).String()
+	work.Commit(files{"f": "1"})
+	work.Git("push", remote, "main")
+	checkSays(t, administer(t, c, "revert", "acme/web", bad, "main", "--follow"), "main no longer has those changes")
+}
+
 func TestAdministratorsChangeLandsThroughASuspendedOwnersQueue(t *testing.T) {
 	c := start(t, config{})
 	remote := c.Servers[0].Remote("acme/web")
