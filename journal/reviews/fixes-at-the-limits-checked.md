@@ -50,9 +50,9 @@ The last check found [the referee's new case](../bugs/fixed/referee-expects-a-ho
 
 ### Leads
 
-- A lost `history` file with no copy stops `gc` and purges, even after the window, as it did before. The sweep's guard takes a listed key as sound, so a damaged repack does not keep what it replaced.
+- A lost `history` file with no copy stops `gc` and purges, even after the window, as it did before. The sweep's guard takes a listed key as sound, so a damaged repack does not keep what it replaced. [The first is fixed](../bugs/fixed/lost-history-stops-collection.md), and [the second](../bugs/fixed/upkeep-file-dropped-as-its-writer-dies.md) once a read or a listing shows the damage.
 - A server that has stood aside may not return while writes and deletions take 1.6 s each.
-- With a cache of 64 MiB, `gc` grew a repository of large files from 189 to 233 MiB, and a later one on a large cache did not shrink it. Where live files were deltas on garbage, it wrote one pack of 152 MiB.
+- With a cache of 64 MiB, `gc` grew a repository of large files from 189 to 233 MiB, and a later one on a large cache did not shrink it. Where live files were deltas on garbage, it wrote one pack of 152 MiB. Three later tries on that cache, with files of 6 MiB whose live versions were deltas on garbage, did not show the growth: 158 MiB became 151, 128 became 93, and 103 became 93. The first ended in two packs, so a pack can still outgrow the cache.
 - Under heavy faults, 44 of 138 changes of limits got 504. One request took 16.1 s, under six faults at once.
 - If a server is killed every few seconds, a queue stays behind a change whose fork cannot be read.
 - A server that is starved, but keeps up with the log, answers "too busy" and stays ready.

@@ -8,7 +8,7 @@
 - **Fix:** `repair` goes back to them, once its copy has failed.
   - **A pack** is collected. The repair walks what the retained values and the later packs need, through every unlinked pack and record of the name, and then of its ancestors. Only if all is there does it condemn the lost pack, and log a drop with those objects. So it is for each fork, and for the withheld pack.
   - **A checkpoint's file** is written again, by a replay from the checkpoint before, and is taken only with the right hash. The index was the only place of an inline manifest, so from format 10 the next checkpoint's memory has it.
-  - The sweep's guard now covers a checkpoint's manifest, memory and receipts, a file that the listing shows too short, and damage that a read has found.
+  - The sweep's guard now covers a checkpoint's manifest, memory and receipts, a file that the listing shows too short, and damage that a read has found, unless that is in a pack's graph.
 - **Not chosen:** To put a repack's inputs back in the list. A fold of over 255 packs does not name them, and a seal has none. To run the repack again and compare hashes: its search has a budget, so it need not give the same bytes.
 - **Left:** A lost memory cannot be made again if the manifest before was inline, and nor can any file of such a checkpoint below level 10. The memory has no refs, so `export --bucket` rescues them all. Damage of the right length that nobody has read does not stop a sweep: that would take a second read of all that upkeep writes.
 - **Cost:** No storage request. A small repository's memory is up to 3 KiB larger. A repair that needs this reads all the name's unswept packs and records into its scratch folder.
