@@ -145,6 +145,11 @@ func planGC(ctx context.Context, j *job) (*sweepPlan, error) {
 	if err := j.Checkpoint(ctx); err != nil {
 		return nil, err
 	}
+	if j.mustWithholdAgain { // No sweep passes over a log that has an entry after its checkpoint.
+		if err := c.LogEntry(ctx, jobs.TaskExpire, func(*wal.State) *wal.Entry { return &wal.Entry{Condemn: &wal.Condemn{}} }); err != nil {
+			return nil, err
+		}
+	}
 	if err := errors.Join(j.Forks.Leave(ctx, j.Job, earlier), j.Forks.Release(ctx, j.Job, j.thorough)); err != nil {
 		return nil, err
 	}

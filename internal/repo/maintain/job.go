@@ -34,6 +34,8 @@ type job struct {
 	keptForPurge bool
 	// mayHaveMissed says that its last collection was not seen to drop all the garbage that it found.
 	mayHaveMissed bool
+	// mustWithholdAgain says that it has failed to withhold what a mirror has dropped.
+	mustWithholdAgain bool
 	// untidy is why a collection has left work that only saves cost.
 	untidy error
 	// hasSlot says that the queue is running it as the repository's collection.

@@ -185,7 +185,7 @@ func (j *job) expireNow(ctx context.Context) error {
 	return errors.Join(c.Step(ctx, jobs.TaskExpire, c.endLifetime), c.expireBranches(ctx))
 }
 
-// onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing.
+// onlyGrew reports whether each entry of a log that has no checkpoint was a change that discarded nothing, and it has inherited nothing to withhold.
 func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err error) {
 	j := s.newJob(repo, jobs.BackgroundAttempts, nil)
 	defer j.Close()
@@ -196,7 +196,7 @@ func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err e
 				harmless[e.Position] = true
 			}
 		}
-		grew = wal.Position(len(harmless)) == snap.Position
+		grew = wal.Position(len(harmless)) == snap.Position && (len(toAsk(snap.State)) == 0 || j.Replica.Format() < wal.Format10)
 		return nil
 	})
 	return grew, err
@@ -204,19 +204,26 @@ func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err e
 
 // nothingToCollect guesses, from the index, that collecting would gain nothing.
 func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inventory) (bool, error) {
+	read := func(ctx context.Context, link bucket.Link) ([]byte, error) {
+		return bucket.Read(ctx, s.config.Bucket, link)
+	}
 	if ix.Generation == 0 && ix.Checkpoint.Position == 0 && !ix.MaybeHooksOrExpiry {
 		// A few small records are cheaper to keep, and to read, than a checkpoint.
-		if few := inv.Keys == len(ix.Tail) && !backlogOf(ix).due(); !few || (ix.Position <= 1 && inv.LFSBorn == 0) {
+		if few := inv.Keys == len(ix.Tail) && !backlogOf(ix).due(); !few || ix.Position == 0 {
 			return few, nil
+		}
+		if ix.Position == 1 && inv.LFSBorn == 0 {
+			entries, err := ix.Tail[0].Read(ctx, inv.Repo, read) // The index carries all but a large one.
+			if err != nil || !slices.ContainsFunc(entries, inheritsLFS) {
+				return err == nil, err
+			}
 		}
 		return s.onlyGrew(ctx, inv.Repo)
 	}
 	if ix.Checkpoint.Position < ix.Position {
 		return false, nil
 	}
-	m, err := ix.Checkpoint.Manifest(ctx, func(ctx context.Context, link bucket.Link) ([]byte, error) {
-		return bucket.Read(ctx, s.config.Bucket, link)
-	})
+	m, err := ix.Checkpoint.Manifest(ctx, read)
 	if err != nil {
 		return false, err
 	}
@@ -242,6 +249,8 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	}
 	return m.Facts.Life == wal.Alive && m.Facts.Expired >= m.Facts.Changed && inv.Keys == named, nil
 }
+
+func inheritsLFS(e *wal.Entry) bool { return e.Fork != nil && !e.Fork.Ancestors[0].Copied }
 
 // visitors is the collections that sweeps make on this server.
 type visitors struct {

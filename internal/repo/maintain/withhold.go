@@ -33,6 +33,7 @@ func (c collector) unwithheld(err error) (heldBack []string) {
 	if err == nil {
 		return nil
 	}
+	c.mustWithholdAgain = true
 	c.config.Log.Warn("what a mirror has dropped could not be withheld from readers", "repo", c.Repo, "err", err)
 	return []string{"what a mirror has dropped could not be withheld from readers; collect again, with --bucket URL if this lasts: " + err.Error()}
 }
