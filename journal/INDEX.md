@@ -375,6 +375,7 @@
 1. [`repair` succeeded though a fork had lost its pin](bugs/fixed/repair-passes-a-lost-pin.md)
 1. [`kedge repair` of a fork destroyed another fork's pack in a record that they share](bugs/fixed/repair-spoils-a-shared-record.md)
 1. [`kedge repair` of a fork wrote back stale or garbled bytes of another fork's pack](bugs/fixed/repair-writes-back-stale-bytes.md)
+1. [A repeated restore of a ref undid a later push, if the first had changed nothing](bugs/fixed/repeated-ref-restore-undoes-a-later-push.md)
 1. [After an undelete, a repeated restore deleted the pushes since the first](bugs/fixed/repeated-restore-after-an-undelete-deletes-pushes.md)
 1. [A repeated restore deleted the pushes since the first](bugs/fixed/repeated-restore-deletes-later-pushes.md)
 1. [A new build replayed an old log to other verdicts, and dropped an acknowledged branch](bugs/fixed/replay-changes-verdicts.md)
@@ -695,6 +696,7 @@
 1. [The runbook for a committed secret ended with status 0, and the secret was still served](bugs/fixed/gc-succeeds-with-secret-kept.md)
 1. [The byte 0xff hid a hostile submodule from the check](bugs/fixed/gitmodules-ff.md)
 1. [A stranger could end a server with two messages to its gossip port](bugs/fixed/gossip-echo-kills.md)
+1. [The sweep passed over repositories that still had something to withhold](bugs/fixed/idle-fork-serves-a-dropped-lfs-object.md)
 1. [Given a folder that is no repository, an import published the one around it](bugs/fixed/import-enclosing-repo.md)
 1. [The import of a local clone uploaded LFS objects that none of its refs reach](bugs/fixed/import-of-a-local-clone-uploads-private-lfs.md)
 1. [An import uploaded the private LFS objects of an alternate](bugs/fixed/import-publishes-lfs-of-an-alternate.md)

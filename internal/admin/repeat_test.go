@@ -159,3 +159,12 @@ func TestUndeleteRemembersTheLastRestore(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatOfARestoreThatHadNothingToChangeKeepsThePushesSince(t *testing.T) {
+	s := newRestoreScene(t)
+	w := viaServer(t, s.c)
+	w.run("repo", "restore", "acme/web", "main", "--at", "1")
+	s.push()
+	w.fails("--at 2", "repo", "restore", "acme/web", "main", "--at", "1")
+	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
+}

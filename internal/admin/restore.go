@@ -47,11 +47,14 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	} else if done.New, err = r.valueAt(ctx, repo, done.Ref, at); err == nil && done.New.IsZero() {
 		err = fmt.Errorf("%s did not exist at position %d; see: kedge log %s --ref %[1]s", done.Ref, at, repo)
 	}
-	if err != nil || done.New == done.Old {
+	changes := done.New != done.Old
+	if err != nil || (at == 0 && !changes) {
 		return done, err
 	}
-	if at != 0 {
-		if err := r.checkIsNoRepeat(ctx, repo, done); err != nil {
+	if at != 0 { // One that changes nothing is logged too, so that its repeat is known.
+		if err := r.checkIsNoRepeat(ctx, repo, done); errors.Is(err, errRestoredBefore) && !changes {
+			return done, nil
+		} else if err != nil {
 			return done, err
 		}
 	}
@@ -61,7 +64,9 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 	}
 	options = append(options, fmt.Sprint(restoreOption, done.From))
 	updates := []wal.Update{{Name: done.Ref, Old: done.Old, New: done.New}}
-	if err = r.push(ctx, repo, updates, options, emptyPack(updates)); err == nil {
+	err = r.push(ctx, repo, updates, options, emptyPack(updates))
+	_, isDenied := errors.AsType[*api.Error](err)
+	if err == nil || (!changes && (isDenied || errors.Is(err, errRefused))) {
 		return done, nil
 	}
 	if errors.Is(err, errRefused) {
@@ -72,12 +77,14 @@ func (r *Remote) Restore(ctx context.Context, repo wal.Repo, ref string, at wal.
 		}
 	}
 	advice := fmt.Sprintf("see: kedge log %s --ref %s", repo, done.Ref)
-	if _, refused := errors.AsType[*api.Error](err); refused || errors.Is(err, errRefused) {
+	if isDenied || errors.Is(err, errRefused) {
 		// A refusal speaks only of the copy that got it.
 		return done, fmt.Errorf("%w; but if a proxy sent the push twice, the other copy may have made the change; %s", err, advice)
 	}
 	return done, fmt.Errorf("the restore may or may not have been made; %s, and run it again (%w)", advice, err)
 }
+
+var errRestoredBefore = errors.New("nothing was changed")
 
 // checkIsNoRepeat fails if a ref has been restored from the same position before, since that run's answer may have been lost.
 func (r *Remote) checkIsNoRepeat(ctx context.Context, repo wal.Repo, wanted Restored) error {
@@ -87,8 +94,8 @@ func (r *Remote) checkIsNoRepeat(ctx context.Context, repo wal.Repo, wanted Rest
 			return err
 		}
 		if slices.Contains(event.Options, mark) && slices.ContainsFunc(event.Updates, func(u browse.Update) bool { return u.New == wanted.New }) {
-			return fmt.Errorf("nothing was changed: %s was restored from position %d at position %d, and a second restore would undo the changes since; "+
-				"if that is meant, give --at %[3]d", wanted.Ref, wanted.From, event.Position)
+			return fmt.Errorf("%w: %s was restored from position %d at position %d, and a second restore would undo the changes since; "+
+				"if that is meant, give --at %[4]d", errRestoredBefore, wanted.Ref, wanted.From, event.Position)
 		}
 	}
 	return nil
