@@ -292,6 +292,9 @@ func (l *Lander) Do(ctx context.Context, t Target, r Request) (result Result, er
 		}
 		return err
 	})
+	if err == nil && r.DryRun && r.Waits && r.WaitingRef == "" && !asks && landedAs.IsZero() {
+		err = asUnlandable(offer.TryLFS(ctx, r.lfsTerms()))
+	}
 	// The API's requests to wait are always logged, since they may have keys.
 	if err != nil || r.DryRun || asks || (r.Waits && r.PushedTo != "" && !landedAs.IsZero()) {
 		return result, err

@@ -116,6 +116,17 @@ func (o *Offer) Log(ctx context.Context, terms LFSTerms, describe func(*replica.
 	return position, err
 }
 
+// TryLFS returns the refusal that [Offer.Log] would give for the offer's LFS pointers.
+func (o *Offer) TryLFS(ctx context.Context, terms LFSTerms) error {
+	if o == nil {
+		return nil
+	}
+	p := o.pusher
+	p.Updates = []wal.Update{{New: p.tips[0]}}
+	defer func() { p.Updates = nil }()
+	return p.requireLFS(ctx, terms)
+}
+
 // staleUnless fails with errStale unless something holds of a recent state.
 func (p *pusher) staleUnless(ctx context.Context, holds func(*wal.State) bool) error {
 	return p.replica.WithSnapshot(ctx, p.replica.Recent, nil, func(s *replica.Snapshot) error {

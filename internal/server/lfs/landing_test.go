@@ -117,6 +117,7 @@ func TestALandingThatWaitsNeedsTheObjectsOfAllThatItStores(t *testing.T) {
 			}
 			push := []string{"push", "--no-verify", "-o", "wait", "-o", "strategy=" + strategy, s.Remote("acme/web"), "main:refs/for/main"}
 			work.Fails(oidOf("passing"), push...)
+			work.Fails(oidOf("passing"), append(push, "-o", "dry-run")...)
 			work.Git(append(push, "-o", "allow-missing-lfs")...)
 		})
 	}
