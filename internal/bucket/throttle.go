@@ -262,7 +262,9 @@ func (ts *throttles) answered(key string, sent time.Time) {
 		t.silentSince = time.Now()
 		t.hasAnswered = true
 		// A read that was under way when the refusals began does not show that the store still answers.
-		t.whole.silence = silence{overloaded: t.share > 0.5 && sent.After(t.whole.firstRefusal)}
+		if sent.After(t.whole.firstRefusal) {
+			t.whole.silence = silence{overloaded: t.share > 0.5}
+		}
 	})
 }
 
