@@ -444,6 +444,7 @@
 1. [A branch hid its files from a search, and `may_land` ignored who asked](bugs/fixed/branch-hides-from-a-search.md)
 1. [A change was dropped for failing beside one that had been cancelled](bugs/fixed/cancelled-change-gets-another-dropped.md)
 1. [A change that had landed beneath another was said to wait, and then to be dropped](bugs/fixed/carried-change-is-called-dropped.md)
+1. [A change that landed beneath another was given a stranger's commit as its result](bugs/fixed/carried-wait-names-anothers-commit.md)
 1. [A repeated check was answered with another event's position](bugs/fixed/check-copy-gives-a-false-position.md)
 1. [A branch with a cherry-pick of one of the API's commits could not land](bugs/fixed/cherry-pick-of-an-api-commit-blocks-landing.md)
 1. [A revocation was confirmed if a crashed server had been restarted twice](bugs/fixed/clean-stop-forgets-a-crash.md)
@@ -474,11 +475,13 @@
 1. [An error was sent with the status of a success](bugs/fixed/error-is-sent-as-a-success.md)
 1. [The feed, newest first, left out expired events without a word](bugs/fixed/expired-events-newest-first.md)
 1. [An export at the position of a deletion gave the refs of the name's next repository](bugs/fixed/export-at-the-deletion.md)
+1. [After a move, a rebased commit from a fast clock landed again](bugs/fixed/fast-clock-relands-after-a-move.md)
 1. [`--finish` failed beside the follower of many repositories](bugs/fixed/finish-fails-beside-follower.md)
 1. [`--finish` left LFS objects behind on a source that had been made read-only](bugs/fixed/finish-takes-a-405-for-missing-lfs.md)
 1. [No event said that a push had made a repository](bugs/fixed/first-push-is-no-creation.md)
 1. [A name in a flag was split at its commas](bugs/fixed/flag-split-at-comma.md)
 1. [`'*' --force` copied nothing, and exited with 0](bugs/fixed/forced-pattern-passes-over-a-narrower-mirror.md)
+1. [A forged mark made a waiting revert end as landed](bugs/fixed/forged-mark-swallows-a-revert.md)
 1. [A fork's change landed after it was force-pushed away](bugs/fixed/fork-change-lands-after-its-source-moved.md)
 1. [A fork is not listed if an older build has forgotten its parent's old name](bugs/fixed/fork-of-a-forgotten-name-unlisted.md)
 1. [A requested `gc` that kept garbage reported success](bugs/fixed/gc-keeps-garbage.md)
@@ -623,6 +626,7 @@
 1. [After a move, `take-back` left out the LFS objects](bugs/fixed/take-back-skips-lfs-after-a-move.md)
 1. [A landing garbled a commit in Latin-1, and two files were listed under one name](bugs/fixed/text-that-is-not-utf8.md)
 1. [A second undelete emptied the list of forks](bugs/fixed/twice-undeleted-parent-lists-no-forks.md)
+1. [One fix, committed to two branches within a second, kept them from being merged](bugs/fixed/twin-api-commits-block-a-merge.md)
 1. [Calls no longer shared connections with the pings and checks that guarded them](bugs/fixed/two-pools-of-connections.md)
 1. [In format 4, an upload that was cut off can hide a lost LFS object](bugs/fixed/uncounted-lfs-key-hides-a-loss.md)
 1. [A second undelete hid the loss of an LFS object](bugs/fixed/undelete-forgets-lost-lfs.md)

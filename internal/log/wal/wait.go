@@ -66,6 +66,8 @@ type WaitChange struct {
 	Wait
 	New    git.ID `cbor:"10,keyasint,omitzero"`
 	Reason string `cbor:"11,keyasint,omitempty"`
+	// IsIncluded, from format 10 on, says that this event has landed it beneath another commit.
+	IsIncluded bool `cbor:"1210,keyasint,omitempty"`
 }
 
 // WaitCounts is what can be known of the waiting landings without reading a table.

@@ -16,6 +16,8 @@ type Included struct {
 	_        struct{} `cbor:",toarray"`
 	Update   uint32
 	Position Position
+	// New is the branch's value after the landing that has brought it, or after a plain push.
+	New git.ID
 }
 
 // AnyFor reports whether any landing waits for a branch.
@@ -24,8 +26,8 @@ func (q Waits) AnyFor(branch string) (bool, error) {
 	return len(waits) > 0, err
 }
 
-// AppendIncluded adds the landings that wait to bring one of some commits to the branch of an update.
-func (q Waits) AppendIncluded(included []Included, update int, branch string, commits ...git.ID) ([]Included, error) {
+// AppendIncluded adds the landings that wait to bring one of some commits to a branch. Each is as by, with its own position.
+func (q Waits) AppendIncluded(included []Included, by Included, branch string, commits ...git.ID) ([]Included, error) {
 	for i := 0; i < len(commits) && len(included) < MaxIncluded && q.state.Gate.WaitCounts.All > 0; i++ {
 		waits, err := q.Of(commits[i])
 		if err != nil {
@@ -33,7 +35,8 @@ func (q Waits) AppendIncluded(included []Included, update int, branch string, co
 		}
 		for _, w := range waits {
 			if w.Branch == branch {
-				included = append(included, Included{Update: uint32(update), Position: w.Position})
+				by.Position = w.Position
+				included = append(included, by)
 			}
 		}
 	}
@@ -41,7 +44,7 @@ func (q Waits) AppendIncluded(included []Included, update int, branch string, co
 }
 
 func (p *Push) validIncluded(e *Entry) bool {
-	isStray := func(c Included) bool { return int(c.Update) >= len(p.Updates) || p.Updates[c.Update].New.IsZero() }
+	isStray := func(c Included) bool { return int(c.Update) >= len(p.Updates) || c.New.IsZero() }
 	return len(p.Included) == 0 || (e.Format >= Format10 && !slices.ContainsFunc(p.Included, isStray))
 }
 
@@ -51,7 +54,7 @@ func (q Waits) endIncluded(event *Event, p *Push) error {
 		u := p.Updates[p.Included[i].Update]
 		w, err := q.At(u.Name, p.Included[i].Position)
 		if err == nil && w.Position != 0 && u.Old != u.New {
-			err = q.end(event, WaitChange{Wait: w, New: u.New})
+			err = q.end(event, WaitChange{Wait: w, New: p.Included[i].New, IsIncluded: true})
 		}
 		if err != nil {
 			return err

@@ -167,7 +167,7 @@ func (p *EventPage) offerChecks(shown *Event, e wal.Event) bool {
 		if p.wantsWait(w.Wait) && len(shown.Waits) < push.MaxUpdates {
 			wait := waitOf(w)
 			movedTarget := func(l wal.Landed) bool { return l.Source == w.Commit }
-			wait.Unchanged = !w.New.IsZero() && !slices.ContainsFunc(e.Landed, movedTarget)
+			wait.Unchanged = !w.New.IsZero() && !w.IsIncluded && !slices.ContainsFunc(e.Landed, movedTarget)
 			shown.Waits = append(shown.Waits, wait)
 			p.updates++
 			p.textBytes += itemBytes + len(w.Source) + len(w.Branch) + len(w.Reason)

@@ -15,11 +15,14 @@ import (
 
 // No row tells of a landing that came by an export or a mirror, or from below format 9. But its commits show it: each has a mark.
 // One that an earlier release made has only a server's committer, and its source's author to the second. Such a commit is taken
-// for a copy only if its tree has the source's changes. So nobody can forge one but by landing the change.
+// for a copy only if its tree has the source's changes.
+// It must also follow the source's merge base, so nobody can forge one but by making the change.
 
 const (
 	// maxCopies bounds the commits that a line remembers under one likeness.
 	maxCopies = 8
+	// A copy is made after its source, by clocks that may differ by maxSkewSeconds.
+	maxSkewSeconds = 60
 	// maxSearchedRows bounds the search for the row of a copy that format 9's release made.
 	maxSearchedRows = 1 << 16
 )
@@ -35,11 +38,9 @@ func likenessOf(author git.Ident, message []byte) likeness {
 
 // likenessesOf is for a commit without marks. It returns none unless a squash or a rebase may have made that with its default committer.
 func likenessesOf(c git.Commit) []likeness {
-	if _, email, _ := c.Committer.Split(); len(email) > 0 || len(c.Parents) != 1 {
+	// The API's own commits have their committer as their author.
+	if _, email, _ := c.Committer.Split(); len(email) > 0 || len(c.Parents) != 1 || bytes.Equal(c.Author, c.Committer) {
 		return nil
-	}
-	if bytes.Equal(c.Author, c.Committer) { // Many commits through the API may have that author.
-		return []likeness{likenessOf(c.Author, c.Message)}
 	}
 	return []likeness{likenessOf(c.Author, c.Message), likenessOf(c.Author, nil)}
 }
@@ -82,14 +83,41 @@ func (k *stack) copyOf(d *draft, p parting) (git.ID, error) {
 		case last.IsZero() && buildsOn == nil:
 			buildsOn = cmp.Or(k.checkNoPartLanded(d, p, p.own[:i]), k.errBuildsOn(c.id, found))
 		}
-		if isWhole || (buildsOn != nil && k.isMarkedFor(found, c.id)) {
-			return last, buildsOn
+		if isWhole && buildsOn == nil {
+			return last, k.checkMadeSince(d, p, last)
+		} else if isWhole || (buildsOn != nil && k.isMarkedFor(found, c.id)) {
+			return git.ID{}, buildsOn
 		}
 	}
 	if err := k.checkNoneMergedIn(d, p); err != nil {
 		return git.ID{}, err
 	}
 	return git.ID{}, k.checkNoPartLanded(d, p, p.own)
+}
+
+// checkMadeSince refuses a source whose copy lacks its merge base. Any commit from before a change seems to have that change's revert.
+func (k *stack) checkMadeSince(d *draft, p parting, made git.ID) error {
+	high, err := rank(d.all, made)
+	if err != nil {
+		return err
+	}
+	line, err := k.lineFrom(high)
+	if err != nil {
+		return err
+	}
+	for _, id := range p.bases {
+		base, err := rank(d.all, id)
+		if err != nil {
+			return err
+		}
+		if has, err := line.has(k.ctx, d.all, high, base); err != nil {
+			return err
+		} else if !has {
+			return unlandable("%s says that it has landed this, but was made without %s; fetch %s, and merge that into the source, or ask for a revert again",
+				made, id, shortName(k.branch))
+		}
+	}
+	return nil
 }
 
 // isMarkedFor is for a copy that has been found, so the line is at hand.
@@ -190,14 +218,12 @@ func (k *stack) isCopy(d *draft, id git.ID, c commitAt, base func() (*commitAt, 
 
 // mayBeMadeFrom is false of a commit that was amended or picked since the copy was made, or from the copy. That is a new one, and may land.
 func mayBeMadeFrom(made, c git.Commit) bool {
-	switch {
-	case !bytes.Equal(made.Author, c.Author):
+	// One server's commits of one second are more likely twins, which the API has made on two branches.
+	if !bytes.Equal(made.Author, c.Author) || bytes.Equal(made.Committer, c.Committer) {
 		return false
-	case bytes.Equal(made.Author, made.Committer): // So it is with the API's commits. It is a copy only of another such.
-		return bytes.Equal(made.Committer, c.Committer)
 	}
-	// One that has only its first date is an original, though its clock may be ahead.
-	return c.Committer.Time() <= made.Committer.Time() || c.Committer.Time() == c.Author.Time()
+	// One that has only its first date is an original, however far its clock is ahead.
+	return c.Committer.Time()-maxSkewSeconds <= made.Committer.Time() || c.Committer.Time() == c.Author.Time()
 }
 
 // searchRows returns the copies of which some of the rows tell. Format 9's release wrote no row by which to look one up.

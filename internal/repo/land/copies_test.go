@@ -26,8 +26,9 @@ func TestUnmarkedCopyStandsOnlyForItsOwnSource(t *testing.T) {
 		"the source":                {authored: 100, committed: 100, want: repeat},
 		"amended before it landed":  {authored: 100, committed: 150, want: repeat},
 		"from a clock that is fast": {authored: 300, committed: 300, want: repeat},
+		"amended on a fast clock":   {authored: 100, committed: 205, want: repeat},
 		"work on the source":        {authored: 100, committed: 100, hasWorkAbove: true, want: refused},
-		"amended or picked since":   {authored: 100, committed: 201, want: lands},
+		"amended or picked since":   {authored: 100, committed: 261, want: lands},
 		"picked onto other work":    {authored: 100, committed: 150, hasWorkBeneath: true, hasWorkAbove: true, want: lands},
 		"a row names another":       {authored: 100, committed: 150, isRecorded: true, want: lands},
 	} {
@@ -55,10 +56,7 @@ func TestUnmarkedCopyStandsOnlyForItsOwnSource(t *testing.T) {
 					all["above"] = "1"
 					source = w.keep(all, source)
 				}
-				must(w.target.ConfirmHead(w.Context()))
-				result, err := w.lander.Do(context.Background(), w.target, Request{
-					Change: Change{Branch: git.DefaultBranch, Strategy: Squash, Source: source}, Grant: &auth.Grant{}, DryRun: true,
-				})
+				result, err := w.trySquash(source)
 				got := lands
 				if err != nil {
 					got = err.Error()
@@ -71,4 +69,38 @@ func TestUnmarkedCopyStandsOnlyForItsOwnSource(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (w *world) trySquash(source git.ID) (Result, error) {
+	must(w.target.ConfirmHead(w.Context()))
+	return w.lander.Do(context.Background(), w.target, Request{
+		Change: Change{Branch: git.DefaultBranch, Strategy: Squash, Source: source}, Grant: &auth.Grant{}, DryRun: true,
+	})
+}
+
+func TestTwinCommitsOfTheAPIAreNoCopies(t *testing.T) {
+	t.Parallel()
+	committer := git.Ident("bot <> 200 +0000")
+	for _, author := range []git.Ident{committer, git.Ident("ann <ann> 200 +0000")} {
+		inWorld(t, func(w *world) {
+			ahead := files{"root": "root", "ahead": "1"}
+			w.moveTo(w.keep(ahead, w.keepAs(author, committer, files{"root": "root", "ahead": "1", "fix": "1"}, w.keep(ahead, w.root))))
+			if result, err := w.trySquash(w.keepAs(author, committer, files{"root": "root", "fix": "1"}, w.root)); err != nil || result.NoChange != nil {
+				t.Errorf("by %s got %+v, %v; want it to land", author, result, err)
+			}
+		})
+	}
+}
+
+func TestCopyFromBeforeAChangeDoesNotStandForItsRevert(t *testing.T) {
+	t.Parallel()
+	inWorld(t, func(w *world) {
+		with, without, ann := files{"root": "root", "bad": "1"}, files{"root": "root"}, git.Ident("ann <ann> 100 +0000")
+		bad := w.keep(with, w.root)
+		forged := w.keepAs(ann, git.Ident("server <> 200 +0000"), without, w.keep(with, w.keep(without, w.root)))
+		w.moveTo(w.keep(with, bad, forged))
+		if result, err := w.trySquash(w.keepAs(ann, ann, without, bad)); !strings.Contains(fmt.Sprint(err), "was made without") {
+			t.Errorf("got %+v, %v; want a refusal", result, err)
+		}
+	})
 }

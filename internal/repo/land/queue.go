@@ -303,13 +303,13 @@ func (k *step) land(members wal.Members) (err error) {
 	if len(k.Ended) > 0 {
 		k.Landed, k.grants = nil, nil
 	} else {
-		k.update.New, k.included = members.Commit(), k.includedBy(waits)
+		k.update.New, k.included = members.Commit(), k.includedBy(members, waits)
 	}
 	return nil
 }
 
 // includedBy returns those that it can find in a short time, since no change may keep a candidate from landing.
-func (k *step) includedBy(waits []wal.Wait) (included []wal.Included) {
+func (k *step) includedBy(members wal.Members, waits []wal.Wait) (included []wal.Included) {
 	if k.target.Format() < wal.Format10 || k.snapshot.Gate.WaitCounts.All == int64(len(waits)) {
 		return nil
 	}
@@ -322,7 +322,7 @@ func (k *step) includedBy(waits []wal.Wait) (included []wal.Included) {
 	d := newDraft(ctx, k.snapshot.ObjectHash, before.stored, nil, nil)
 	for i := 0; i < len(waits) && ctx.Err() == nil; i++ {
 		if p, err := before.part(d, waits[i].Commit); err == nil && len(p.own) > 1 {
-			included, _ = k.snapshot.Waits().AppendIncluded(included, 0, k.queue.Branch, new(order).commits(p)[1:]...)
+			included, _ = k.snapshot.Waits().AppendIncluded(included, wal.Included{New: members[i].New}, k.queue.Branch, new(order).commits(p)[1:]...)
 			for _, c := range p.own {
 				before.merged[c.id] = true // A change on top of it need not read them again.
 			}

@@ -300,7 +300,7 @@ func (k *stack) make(d *draft, o *order) (_ outcome, err error) {
 	}
 	result, err := k.makeNew(d, o, p)
 	if err == nil && result.noChange == nil {
-		result.included, err = k.snapshot.Waits().AppendIncluded(nil, 0, k.branch, o.commits(p)[1:]...)
+		result.included, err = k.snapshot.Waits().AppendIncluded(nil, wal.Included{New: result.tip.id}, k.branch, o.commits(p)[1:]...)
 	}
 	return result, err
 }

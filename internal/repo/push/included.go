@@ -30,7 +30,7 @@ func (p *pusher) describeIncluded(ctx context.Context, logged *wal.Push) error {
 			continue
 		}
 		_, err := merge.Relate(ctx, commits{withPack(s.Objects(ctx), p.result)}, u.Old, u.New, func(id git.ID) (err error) {
-			logged.Included, err = s.Waits().AppendIncluded(logged.Included, i, u.Name, id)
+			logged.Included, err = s.Waits().AppendIncluded(logged.Included, wal.Included{Update: uint32(i), New: u.New}, u.Name, id)
 			return err
 		})
 		if err != nil && !errors.Is(err, merge.ErrTooFar) {

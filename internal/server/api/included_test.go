@@ -2,9 +2,12 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/repo/browse"
+	"kedge.dev/kedge/lab/e2e/testcluster"
 )
 
 func TestAWaitEndsAsLandedWhenItsCommitLandsBeneathAnother(t *testing.T) {
@@ -37,11 +40,41 @@ func TestAWaitEndsAsLandedWhenItsCommitLandsBeneathAnother(t *testing.T) {
 			}
 			for _, w := range included {
 				end := g.outcome(w)
-				equal(g.T, "the lower change", fmt.Sprint(end.State, end.New), fmt.Sprint("landed", g.value("main")))
+				equal(g.T, "the lower change", fmt.Sprint(end.State, end.New, end.Unchanged), fmt.Sprint("landed", g.value("main"), false))
 				g.fails("not_found", "DELETE "+web+"/merges/"+w.Source, "")
 			}
 			contains(g.T, g.push(lower, "wait"), "Nothing was changed")
 			equal(g.T, "the waits of a later commit, and for another branch", len(g.waits()), 2)
 		})
 	}
+}
+
+func TestAWaitThatLandsBeneathAnotherNamesThatOnesResult(t *testing.T) {
+	_, admins := start(t, 1)
+	a := admins[0]
+	root := a.create().ID
+	change := func(branch string, from git.ID) git.ID {
+		a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": %q, "new": "%s"}]}`, branch, from))
+		return a.commit(branch, branch, "1").ID
+	}
+	lower := change("lower", root)
+	upper, other := change("upper", lower), change("other", root)
+	a.commit("main", "ahead", "1")
+	a.ok("PATCH "+web+"/settings", withQueue)
+	ofLower, ofUpper := a.enqueue("lower", ""), a.enqueue("upper", "")
+	a.enqueue("other", "")
+	// Only the second candidate is reported on, so one step lands both.
+	var last git.ID
+	for _, commit := range []git.ID{upper, other} {
+		a.pass(commit)
+		testcluster.Eventually(t, "it has a candidate", func() bool {
+			waits := a.waits()
+			last = waits[slices.IndexFunc(waits, func(w browse.Wait) bool { return w.Commit == commit })].Candidate
+			return !last.IsZero()
+		})
+	}
+	a.pass(last)
+	testcluster.Eventually(t, "it lands", func() bool { return a.outcome(ofLower).State != "" })
+	equal(t, "the lower change's result", a.outcome(ofLower).New, a.outcome(ofUpper).New)
+	equal(t, "main", a.value("main"), last)
 }

@@ -5,6 +5,6 @@
 - **Found by:** An independent check of [the fix that caused it](landing-without-a-record-lands-again.md), with `cherry-pick-of-an-api-commit-blocks-landing.sh`. No release had it.
 - **Showed:** An agent picked a fix that the API had committed to `main`. Its branch was refused as building on a landed commit, and the refusal's `git rebase` would discard the work beneath the pick. After a revert, a pick of the fix was called landed.
 - **Cause:** Any commit whose committer has no email was taken for an unrecorded copy. And all that was beneath a matched commit was taken to have landed.
-- **Fix:** A commit whose author is its committer, as the API's are, is a copy only of one with that very committer. A source is said to build on an unmarked copy only if each commit beneath has one too.
+- **Fix:** A commit whose author is its committer, as the API's are, is [no copy](twin-api-commits-block-a-merge.md). A source is said to build on an unmarked copy only if each commit beneath has one too.
 - **Cost:** Where no row is, work on top of an earlier release's rebase that dropped a commit is merged, as that release would merge it.
 - **Test:** `TestPickOfACommitOfTheAPILandsLikeAnyOther` in `lab/e2e`, and `TestUnmarkedCopyStandsOnlyForItsOwnSource` in `land`.

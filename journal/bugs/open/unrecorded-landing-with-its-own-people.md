@@ -7,7 +7,7 @@
 - **Cause:** Nothing in the commits tied such a landing to its source.
 - **Fix:** Such a commit now has the header `kedge-landed`, with a hash of each commit that it stands for, [sealed against amending](../fixed/amended-squash-stops-its-source.md). So the record goes wherever Git takes it, at any level, and through another host too. Anyone can write the header, so it counts only if the commit's tree has the changes. It holds 16: the source, and the oldest, so that those between are refused as building on a landed commit.
 - **Cost:** 13 bytes and 17 for each mark. [Every squash and rebase has one since](../fixed/moved-repository-forgets-the-ninth-squash.md). No storage request.
-- **Left:** The landings that earlier releases made. Their commits are byte for byte what `git merge --squash` or `git cherry-pick` can make, and a change that someone has only picked and reverted must still land. So no rule on commits can be right for both, and for level 8 nothing else remains. In a squash of over 16 commits that has merged a side branch, a commit of that branch may also lack a mark. And of an earlier release's commits with one author and second, only the latest eight are looked at. Nor is a source known that was amended on a clock which is ahead of the landing's.
+- **Left:** The landings that earlier releases made. Their commits are byte for byte what `git merge --squash` or `git cherry-pick` can make, and a change that someone has only picked and reverted must still land. So no rule on commits can be right for both, and for level 8 nothing else remains. In a squash of over 16 commits that has merged a side branch, a commit of that branch may also lack a mark. And of an earlier release's commits with one author and second, only the latest eight are looked at. Nor is a source known that was amended on a clock over a minute ahead, or that the API made for the same subject in the second of its landing.
 - **Tried, and taken back:** f95f2122 has the code, with 5eed77c7 and 0ed0b2c1. The state bounded the *foreign* history: what came with a first push, a mirror or a restore, or before level 10. A source was refused if a commit there had made its changes, and they had since been undone, or if the search read over 64 MiB. An independent check found five faults, which were worse than this bug. No release had them.
   1. A landing never set the bound. So in a new repository all of the branch was foreign: landings fell from 200 a second to 11, and all were refused after 780 (`landings-leave-a-new-repository-foreign.sh`).
   2. The search's merges were outside the landing's budget, and one change stopped a queue (`moved-repository-stops-a-queue.sh`).
