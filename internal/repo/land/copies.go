@@ -113,7 +113,7 @@ func (k *stack) checkMadeSince(d *draft, p parting, made git.ID) error {
 		if has, err := line.has(k.ctx, d.all, high, base); err != nil {
 			return err
 		} else if !has {
-			return unlandable("%s says that it has landed this, but was made without %s; fetch %s, and merge that into the source, or ask for a revert again",
+			return unlandable("%s may be a copy of the source, but was made without %s; fetch %s, and merge that into the source",
 				made, id, shortName(k.branch))
 		}
 	}

@@ -98,9 +98,16 @@ func TestCopyFromBeforeAChangeDoesNotStandForItsRevert(t *testing.T) {
 		with, without, ann := files{"root": "root", "bad": "1"}, files{"root": "root"}, git.Ident("ann <ann> 100 +0000")
 		bad := w.keep(with, w.root)
 		forged := w.keepAs(ann, git.Ident("server <> 200 +0000"), without, w.keep(with, w.keep(without, w.root)))
+		undo := w.keepAs(ann, ann, without, bad)
 		w.moveTo(w.keep(with, bad, forged))
-		if result, err := w.trySquash(w.keepAs(ann, ann, without, bad)); !strings.Contains(fmt.Sprint(err), "was made without") {
+		if result, err := w.trySquash(undo); !strings.Contains(fmt.Sprint(err), "was made without") {
 			t.Errorf("got %+v, %v; want a refusal", result, err)
+		}
+		result, err := w.lander.Do(context.Background(), w.target, Request{
+			Change: Change{Branch: git.DefaultBranch, Strategy: Rebase, Source: undo}, Options: []string{revertOption + bad.String()}, Grant: &auth.Grant{}, DryRun: true,
+		})
+		if err != nil || result.NoChange != nil {
+			t.Errorf("a server's revert got %+v, %v; want it to land", result, err)
 		}
 	})
 }

@@ -88,7 +88,8 @@ func (k *stack) landedAs(d *draft, o *order, p parting) (git.ID, error) {
 		return git.ID{}, unlandable("the source left the branch before this fork was made, and its parent can no longer say what had landed by then; "+
 			"rebase the source on %s, or merge that into it", shortName(k.branch))
 	}
-	if o.Flattened != nil { // Its receiver has looked, with the source's own commits.
+	// A flattened order's receiver has looked, with the source's own commits. A revert was made here, so only a forgery could be its copy.
+	if o.Flattened != nil || o.isRevert(p) {
 		return git.ID{}, nil
 	}
 	return k.copyOf(d, p)
