@@ -229,6 +229,9 @@ func (c *Cluster) Members() []Member { return c.roster.ranking().members }
 // left out, but never this server. The slice is shared and must not be changed.
 func (c *Cluster) Neighbours() []Member { return c.roster.ranking().neighbours }
 
+// MostPeersAreFit counts those that could take this server's clients: the near ones, or for a remote server those of its zone.
+func (c *Cluster) MostPeersAreFit() bool { return c.roster.ranking().fitLead > 0 }
+
 // Rank returns the servers that can work on the repository, the preferred one
 // first. Servers that see the same members agree on the order. It is never
 // empty: with nobody else, it is just this server. The slice is shared and must

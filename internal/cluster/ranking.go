@@ -20,6 +20,8 @@ type ranking struct {
 	neighbours []Member
 	candidates []candidate
 	isolated   bool
+	// fitLead is by how many the fit peers outnumber the others, among those that could take this server's clients.
+	fitLead int
 	// expires, unless zero, is when a newcomer settles, in Unix seconds.
 	expires int64
 
@@ -57,6 +59,13 @@ func newRanking(self status, reachable []status, isolated bool) *ranking {
 		}
 		if s.Name == self.Name || (s.fit() && s.Zone == self.Zone) {
 			zone = append(zone, s)
+		}
+		switch {
+		case s.Name == self.Name, s.Zone != self.Zone && (s.remote() || self.remote()):
+		case s.fit():
+			r.fitLead++
+		default:
+			r.fitLead--
 		}
 	}
 	ranked := near

@@ -44,6 +44,7 @@ const (
 type Peers interface {
 	Self() cluster.Member
 	Members() []cluster.Member
+	MostPeersAreFit() bool
 	Rank(repo string) []cluster.Member
 	Handle(name string, handler func(context.Context, cluster.Member, []byte) ([]byte, error))
 	Call(ctx context.Context, to cluster.Member, name string, body []byte) ([]byte, error)
@@ -83,17 +84,7 @@ func (f *Fitness) Close() {
 func (f *Fitness) StandsAside() bool { return f.aside.Load() }
 
 // IsReplaced reports whether the server stands aside, and most of its peers do not, so that they can take its clients too.
-func (f *Fitness) IsReplaced() bool {
-	if !f.aside.Load() {
-		return false
-	}
-	ranked := f.peers.Rank(trialCall)
-	fit := len(ranked)
-	if slices.Contains(ranked, f.peers.Self()) {
-		fit--
-	}
-	return 2*fit > len(f.peers.Members())-1
-}
+func (f *Fitness) IsReplaced() bool { return f.aside.Load() && f.peers.MostPeersAreFit() }
 
 func (f *Fitness) watch() {
 	for seen := f.store.Failures(); clock.Sleep(f.ctx, lookGap); {
