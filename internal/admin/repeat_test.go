@@ -168,3 +168,13 @@ func TestRepeatOfARestoreThatHadNothingToChangeKeepsThePushesSince(t *testing.T)
 	w.fails("--at 2", "repo", "restore", "acme/web", "main", "--at", "1")
 	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
 }
+
+func TestRestoreThatHadNothingToChangeHidesNoLoss(t *testing.T) {
+	s := newRestoreScene(t)
+	w := viaServer(t, s.c)
+	s.push()
+	s.work.Git("push", "-f", s.remote, "main~:refs/heads/main")
+	w.run("repo", "restore", "acme/web", "main", "--at", "3")
+	w.run("repo", "restore", "acme/web", "main")
+	checkListed(t, s.work.Listed(s.remote), s.work.Listed(s.work.Dir))
+}

@@ -119,6 +119,9 @@ func (r *Remote) findLastLoss(ctx context.Context, repo wal.Repo, done *Restored
 			return err
 		}
 		for _, u := range event.Updates {
+			if u.Old == u.New { // It has put nothing back, whatever its options say.
+				continue
+			}
 			if restores, err := r.isRestore(ctx, repo, event, done.Ref, u.New); restores || err != nil {
 				done.New = done.Old
 				done.Earlier = event.Position
