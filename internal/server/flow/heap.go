@@ -11,7 +11,7 @@ import (
 // Reservations are estimates, and one of them is wrong. So the real heap is watched too. When
 // what is live passes five eighths of the budget, the caches are emptied. Unless that is enough, the account
 // that has most open loses half of its costly requests. That is repeated after each collection.
-// No cut frees what a restore holds, so that is allowed for, as far as the whole budget.
+// No cut frees what a restore holds, so that is allowed for.
 
 const (
 	// A request that reserved too little still had to compute what it holds. So the first
@@ -50,7 +50,7 @@ func (c *Controller) maxLiveLocked() int64 {
 			c.heap.restoring, c.heap.restoringUntil = bytes, now()+unwindTime
 		}
 	}
-	return min(c.config.MemoryBytes*5/8+c.heap.restoring, c.config.MemoryBytes)
+	return c.config.MemoryBytes*5/8 + c.heap.restoring
 }
 
 // isHeldBackLocked reports whether an account has lost manyCuts requests at once. It may then start nothing, or it would replace them.

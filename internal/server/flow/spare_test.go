@@ -189,10 +189,10 @@ func TestHeapWatchBlamesNoRequestForARestore(t *testing.T) {
 			after          time.Duration
 			wantCuts       bool
 		}{
-			{"beside a restore", 5, 7, 0, false},
+			{"beside a restore", 5, 9, 0, false},
 			{"just after its checkpoint", 0, 7, 0, false},
 			{"long after it", 0, 7, 2 * unwindTime, true},
-			{"over the whole budget", 5, 9, 2 * unwindTime, true},
+			{"with more than the restore explains", 5, 11, 2 * unwindTime, true},
 		} {
 			before := countCut(streams...)
 			restoring.Store(r.config.MemoryBytes * step.restoring / 8)
