@@ -176,11 +176,8 @@ func (k *Keeper) Request(token *auth.Grant, repo wal.Repo) error {
 		accounts = append(accounts, ownerOf(repo))
 	}
 	for _, a := range accounts {
-		limit, payer := k.table.limit(a, Requests), a
-		if a == ownerOf(repo) && (token == nil || !token.Allows(string(repo), auth.Read)) {
-			payer += "/strangers"
-		}
-		t := k.tallyLocked(payer)
+		limit := k.table.limit(a, Requests)
+		t := k.tallyLocked(payerOf(a, token, repo))
 		if t.requests == nil || t.requests.Limit() != rate.Limit(limit) {
 			t.requests = rate.NewLimiter(rate.Limit(limit), int(max(limit, commandRequests)))
 		}
@@ -189,6 +186,14 @@ func (k *Keeper) Request(token *auth.Grant, repo wal.Repo) error {
 		}
 	}
 	return nil
+}
+
+// payerOf returns the allowance from which a request is taken, under an account's limit.
+func payerOf(a Account, token *auth.Grant, repo wal.Repo) Account {
+	if a == ownerOf(repo) && (token == nil || !token.Allows(string(repo), auth.Read)) {
+		return a + "/strangers"
+	}
+	return a
 }
 
 // Take charges a token and the repository's owner for a change that is about to be made, or

@@ -23,10 +23,11 @@ const (
 // AwaitRequest is for a request that [Keeper.Request] has refused, and that its client will not repeat. It asks again
 // for a few seconds, unless too many are waiting already. It returns nil once the request is counted, and otherwise a refusal.
 func (k *Keeper) AwaitRequest(ctx context.Context, token *auth.Grant, repo wal.Repo, refusal *Exceeded) error {
-	if k == nil || !k.beginWait(refusal.Account) {
+	payer := payerOf(refusal.Account, token, repo)
+	if k == nil || !k.beginWait(payer) {
 		return refusal
 	}
-	defer k.endWait(refusal.Account)
+	defer k.endWait(payer)
 	cost.Of(ctx).Pause()
 	var err error = refusal
 	for tries := 0; err != nil && tries < waitTries && clock.Sleep(ctx, waitGap); tries++ {

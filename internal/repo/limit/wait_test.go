@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kedge.dev/kedge/internal/auth"
 	"kedge.dev/kedge/internal/log/wal"
 )
 
@@ -40,4 +41,20 @@ func TestFewRequestsWaitForARate(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStrangersTakeNoPlaceOfTheOwners(t *testing.T) {
+	withFleet(t, 1, func(f *fleet) {
+		const repo wal.Repo = "acme/web"
+		k, refusal := f.servers[0], &Exceeded{ownerOf(repo), Requests, 1, time.Second}
+		var strangers sync.WaitGroup
+		for range maxWaitingOfAccount {
+			strangers.Go(func() { _ = k.AwaitRequest(f.Context(), nil, repo, refusal) })
+		}
+		synctest.Wait()
+		if err := k.AwaitRequest(f.Context(), &auth.Grant{Subject: "ann", Repos: []string{"*"}, Access: auth.Write}, repo, refusal); err != nil {
+			f.Error(err)
+		}
+		strangers.Wait()
+	})
 }

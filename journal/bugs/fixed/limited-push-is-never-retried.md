@@ -11,3 +11,4 @@
 - **Left:** A request is still refused if its account's others take the whole allowance for those 3 s. No Git repeats an overload's 503.
 - **Cost:** Those few refusals come 3 s later.
 - **Test:** `TestRequestThatGitCannotRepeatWaitsForItsRate` in `server`, and `TestFewRequestsWaitForARate` in `limit`. The first replaces a test that asked for a 429 that Git heeds only for the listing.
+- **Since then:** `strangers-take-the-owners-waiting-places.py` showed that strangers to a public repository took its owner's places. They have their own, as they have their own allowance: `TestStrangersTakeNoPlaceOfTheOwners` in `limit`. Eight busy allowances can still take all 32.
