@@ -199,6 +199,10 @@
 
 ### Open
 
+#### Lost data
+
+1. [With no copy, repair cannot make some lost files of upkeep again](bugs/open/repair-cannot-remake-what-the-manual-says.md)
+
 #### Wrong answer
 
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
@@ -206,6 +210,7 @@
 
 #### Security
 
+1. [A fork goes on serving what its parent's mirror has dropped, until someone runs gc](bugs/open/fork-of-a-large-mirror-never-withholds.md)
 1. [A fork whose parent has been erased serves the LFS objects of a dropped value](bugs/open/orphaned-fork-serves-a-dropped-lfs-object.md)
 1. [A planted pointer shows a withheld LFS object](bugs/open/planted-pointer-shows-a-withheld-lfs-object.md)
 
@@ -785,6 +790,7 @@
 1. [Four small leaks: the cluster's report, `crit`, a ref's controls, and the trail's request ids](bugs/fixed/small-leaks-of-tokens-and-text.md)
 1. [An LFS upload that was meant for a deleted repository could still be shown to its successor](bugs/fixed/stale-lfs-upload-passes-for-a-repair.md)
 1. [A token that an older build had narrowed to the view `refs*` listed more than its parent](bugs/fixed/star-widens-an-older-token.md)
+1. [A repository that often fell quiet was never collected](bugs/fixed/steady-mirror-is-never-collected.md)
 1. [A revocation was confirmed as soon as a dead server was called stopped](bugs/fixed/stopped-server-confirms-a-revocation-too-soon.md)
 1. [One token could pile up stops of LFS uploads, which each of its batches then listed](bugs/fixed/stops-pile-up.md)
 1. [`--push --only` sent a history to a stranger whose HEAD was unborn](bugs/fixed/stranger-with-no-default-branch.md)

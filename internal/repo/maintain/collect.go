@@ -63,14 +63,17 @@ func (c collector) expireAt(ctx context.Context, snap *replica.Snapshot, packs [
 	return cmp.Or(err, look(ctx))
 }
 
-// isWorthwhile is about a routine collection. That reads all that is retained, so it waits until the newly expired positions number half the retained ones.
-func (c collector) isWorthwhile(s *wal.State) bool {
-	horizon := c.horizon(s)
-	return 2*(horizon-s.Expired) >= s.Position-horizon && !c.waitsForLevel(s)
+// expiresEnough is about a routine collection. That reads all that is retained, so it waits until the newly expired positions number half the retained ones.
+func expiresEnough(s *wal.State, horizon wal.Position) bool {
+	return 2*(horizon-s.Expired) >= s.Position-horizon
 }
 
-// collectYoung closes the generation, and begins a collection if one is worthwhile. That writes no more than it frees,
-// so all collections together write no more than was pushed.
+func (c collector) isWorthwhile(s *wal.State) bool {
+	return expiresEnough(s, c.horizon(s)) && !c.waitsForLevel(s)
+}
+
+// collectYoung closes the generation, and begins a collection if one is worthwhile. Unless it withholds, that writes no more
+// than it frees, so all collections together write no more than was pushed.
 func (c collector) collectYoung(ctx context.Context, snap *replica.Snapshot) error {
 	if !c.isWorthwhile(snap.State) {
 		return c.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
@@ -101,11 +104,24 @@ func (c collector) condemnMostlyGarbage(ctx context.Context, snap *replica.Snaps
 		return err
 	}
 	packs := packsThrough(snap.State, through)
-	v, err := c.survey(ctx, snap, surveyStart(packs, snap.Expired), horizon)
+	serving, err := stillServing(ctx, snap, packs)
 	if err != nil {
 		return err
 	}
-	chosen, err := v.chooseMostlyGarbage(ctx, len(packs))
+	start, firstServing := surveyStart(packs, snap.Expired), slices.Index(serving, true)
+	if firstServing >= 0 {
+		start = min(start, firstServing)
+	}
+	v, err := c.survey(ctx, snap, start, horizon)
+	if err != nil {
+		return err
+	}
+	var chosen []bool
+	if firstServing >= 0 { // Those go whatever they cost to copy.
+		chosen, err = v.choose(ctx, len(packs), func(n int) bool { return v.isMostlyGarbage(n) || (serving[n] && v.Dead[n] > 0) })
+	} else {
+		chosen, err = v.chooseMostlyGarbage(ctx, len(packs))
+	}
 	if err != nil {
 		return err
 	}

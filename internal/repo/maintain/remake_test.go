@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/bucket"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/log/loss"
@@ -169,4 +170,21 @@ func TestRemadePackKeepsThePointerOfAPrivateLFSObject(t *testing.T) {
 			w.Error("the object is private again")
 		}
 	})
+}
+
+func TestRepairMakesTheMemoryOfASmallRepositoryAgain(t *testing.T) {
+	var failure error
+	inWorld(t, func(w *world) {
+		s := w.start()
+		main := s.push("main", git.ID{}, adding(blob(1, 10)))
+		s.gc()
+		s.push("main", main, adding(blob(2, 10), main))
+		s.shutDown()
+		d := &dropper{kind: wal.KindMemory, nth: 1, late: true, dies: true}
+		if err := w.collectWith(d); d.key == "" {
+			w.Fatalf("no memory was written: %v", err)
+		}
+		failure = w.start().repairWithNoCopy()
+	})
+	knownbug.ShowsAs(t, "repair-cannot-remake-what-the-manual-says", failure, "lost: ")
 }

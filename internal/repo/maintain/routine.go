@@ -90,8 +90,10 @@ func (r routine) sealUnlessCostly(ctx context.Context) error {
 
 // closeIfChanged closes the generation if enough of the repository was written in it, and returns what may then
 // be swept. An idle repository would otherwise keep the records and packs that those replaced until the sweep of them all.
+//
+// A repository that often falls quiet never has a generation open for long enough to be collected. So that is done here, once it is overdue.
 func (r routine) closeIfChanged(ctx context.Context) (*sweepPlan, error) {
-	closed := false
+	closed, isOverdue := false, false
 	err := r.Step(ctx, jobs.TaskExpire, func(ctx context.Context, snap *replica.Snapshot) error {
 		var young int64
 		for _, p := range snap.Packs {
@@ -102,20 +104,35 @@ func (r routine) closeIfChanged(ctx context.Context) (*sweepPlan, error) {
 		if closed = snap.Bytes() > duePackBytes && young*closingShare >= snap.Bytes(); !closed {
 			return nil
 		}
+		horizon := snap.Timeline.Ago(r.config.Retain + r.closingGap())
+		isOverdue = horizon > snap.Expired && expiresEnough(snap.State, horizon)
 		return r.Propose(ctx, snap.State, wal.Entry{Condemn: &wal.Condemn{}})
 	})
 	if err != nil || !closed {
 		return nil, err
 	}
+	var errCollect error
+	if isOverdue {
+		_, errCollect = r.collectAfter(ctx, 0)
+	}
 	if err := r.Checkpoint(ctx); err != nil {
 		return nil, err
 	}
-	return planSweep(ctx, r.job)
+	plan, err := planSweep(ctx, r.job)
+	return plan, errors.Join(err, errCollect)
+}
+
+func (r routine) closingGap() time.Duration {
+	return min(max(r.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
 }
 
 // collectIfDue closes the generation if it has been open long enough, with a
 // collection if one is worthwhile, and returns what may then be swept.
 func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
+	return r.collectAfter(ctx, r.closingGap())
+}
+
+func (r routine) collectAfter(ctx context.Context, gap time.Duration) (*sweepPlan, error) {
 	c := collector{job: r.job}
 	if err := r.Step(ctx, jobs.TaskRescue, c.drop); err != nil {
 		return nil, err
@@ -125,8 +142,7 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 		errInherited      error
 	)
 	err := r.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) error {
-		gap := min(max(r.config.Retain/closingsPerWindow, minClosingGap), maxClosingGap)
-		if snap.Life != wal.Alive || snap.Timeline.Ago(gap) < max(snap.Closed, snap.Born) {
+		if snap.Life != wal.Alive || (gap > 0 && snap.Timeline.Ago(gap) < max(snap.Closed, snap.Born)) {
 			return nil
 		}
 		if err := c.readRetention(ctx); err != nil {
@@ -149,7 +165,7 @@ func (r routine) collectIfDue(ctx context.Context) (*sweepPlan, error) {
 			return err
 		}
 		c = heeding.sparingUnmarked()
-		if withholds = c.isWorthwhile(snap.State) && mayWithhold(snap.State); withholds {
+		if withholds = c.isWorthwhile(snap.State) && mayWithhold(&snap.Facts); withholds {
 			c.inherited, errInherited = c.droppedByAncestors(ctx)
 			c.withholdExpired(ctx)
 			err = c.Step(ctx, jobs.TaskCollect, c.collectYoung)

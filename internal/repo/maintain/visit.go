@@ -196,7 +196,7 @@ func (s *Service) onlyGrew(ctx context.Context, repo wal.Repo) (grew bool, err e
 				harmless[e.Position] = true
 			}
 		}
-		grew = wal.Position(len(harmless)) == snap.Position && (len(toAsk(snap.State)) == 0 || j.Replica.Format() < wal.Format10)
+		grew = wal.Position(len(harmless)) == snap.Position && (len(toAsk(&snap.Facts)) == 0 || j.Replica.Format() < wal.Format10)
 		return nil
 	})
 	return grew, err
@@ -238,7 +238,7 @@ func (s *Service) nothingToCollect(ctx context.Context, ix *wal.Index, inv inven
 	}
 	// A collection below format 10 has withheld nothing.
 	wasRaised := ix.Format < wal.Format10 && s.config.Replicas.Format() >= wal.Format10
-	if dropped := m.Facts.Dropped; dropped.From != 0 && (dropped.Forgotten == 0 || wasRaised) {
+	if dropped := m.Facts.Dropped; (dropped.From != 0 && dropped.Forgotten == 0) || (wasRaised && mayWithhold(&m.Facts)) {
 		return false, nil
 	}
 	named := 0

@@ -186,6 +186,29 @@ func (c collector) logWithheld(ctx context.Context, base *wal.State, d *draft) e
 	})
 }
 
+// stillServing says, for each of some packs, whether it has an object that is withheld. A withheld pack that cannot be read gives none.
+func stillServing(ctx context.Context, snap *replica.Snapshot, packs []*wal.Pack) ([]bool, error) {
+	serving, withheld := make([]bool, len(packs)), snap.WithheldFile()
+	if withheld == nil || withheld.Open(ctx) != nil {
+		return serving, nil
+	}
+	files, err := snap.Files(ctx, packs)
+	if err != nil {
+		return nil, err
+	}
+	for o, err := range cost.Each(ctx, withheld.All()) {
+		for n := 0; n < len(files) && err == nil; n++ {
+			if !serving[n] {
+				_, serving[n], err = files[n].Find(o.ID)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return serving, nil
+}
+
 // droppedRoots yields the dropped values that are not withheld.
 func droppedRoots(s *wal.State, withheld *pack.Set) iter.Seq2[git.ID, error] {
 	return func(yield func(git.ID, error) bool) {

@@ -19,7 +19,7 @@ import (
 // A fork takes its parent's catalog, but not the dropped values from which it could tell what to withhold. So its collections ask.
 
 // toAsk returns the ancestors whose dropped values may have brought LFS objects. An earlier self has passed its values on to the next.
-func toAsk(s *wal.State) []wal.Ancestor {
+func toAsk(s *wal.Facts) []wal.Ancestor {
 	if s.Life != wal.Alive || !hasLFS(s.LFS) {
 		return nil
 	}
@@ -28,12 +28,12 @@ func toAsk(s *wal.State) []wal.Ancestor {
 
 // droppedByAncestors returns the inherited LFS objects that are to be withheld unless the fork itself points to them.
 func (c collector) droppedByAncestors(ctx context.Context) (oids map[string]bool, _ error) {
-	if _, seen := c.Replica.Latest(); c.Replica.Format() < wal.Format10 || (seen != nil && len(toAsk(seen)) == 0) {
+	if _, seen := c.Replica.Latest(); c.Replica.Format() < wal.Format10 || (seen != nil && len(toAsk(&seen.Facts)) == 0) {
 		return nil, nil
 	}
 	oids = map[string]bool{}
 	return oids, c.Step(ctx, jobs.TaskCollect, func(ctx context.Context, snap *replica.Snapshot) (errs error) {
-		for _, a := range toAsk(snap.State) {
+		for _, a := range toAsk(&snap.Facts) {
 			if err := c.addDroppedBy(ctx, a.Incarnation, oids); err != nil && a.Dropped == wal.SomeDropped {
 				errs = errors.Join(errs, fmt.Errorf("ask %s: %w", a.Repo, err))
 			}

@@ -88,9 +88,9 @@ func (c collector) withholdLFS(ctx context.Context) error {
 	})
 }
 
-func mayWithhold(s *wal.State) bool { return s.Dropped.From != 0 || len(toAsk(s)) > 0 }
+func mayWithhold(s *wal.Facts) bool { return s.Dropped.From != 0 || len(toAsk(s)) > 0 }
 
-func mayWithholdLFS(s *wal.State) bool { return hasLFS(s.LFS) && mayWithhold(s) }
+func mayWithholdLFS(s *wal.State) bool { return hasLFS(s.LFS) && mayWithhold(&s.Facts) }
 
 // suspects returns what gives the depth at which a key is to be withheld, or zero. An upload that came after the values were dropped is not theirs.
 func (c collector) suspects(ctx context.Context, snap *replica.Snapshot) (func(wal.LFSKey) wal.ForkDepth, error) {

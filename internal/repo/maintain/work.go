@@ -77,7 +77,7 @@ func (r *run) do(ctx context.Context) error {
 	case jobClose:
 		return queued(jobs.TaskCollect, func(ctx context.Context, j routine) error {
 			plan, err := j.closeIfChanged(ctx)
-			r.note(func(s *state) { s.planned(plan) })
+			r.noteCollected(j, plan)
 			return err
 		})
 	case jobDeriveAll:
@@ -134,6 +134,11 @@ func (r *run) checkDerived(ctx context.Context, j routine) error {
 
 func (r *run) collect(ctx context.Context, j routine) error {
 	plan, err := j.collectIfDue(ctx)
+	r.noteCollected(j, plan)
+	return errors.Join(err, j.recordSubmodules(ctx, plan != nil))
+}
+
+func (r *run) noteCollected(j routine, plan *sweepPlan) {
 	hadPacks := j.unreserve()
 	r.note(func(s *state) {
 		s.planned(plan)
@@ -141,7 +146,6 @@ func (r *run) collect(ctx context.Context, j routine) error {
 			s.primary.packsChanged = s.stamp()
 		}
 	})
-	return errors.Join(err, j.recordSubmodules(ctx, plan != nil))
 }
 
 // merge does one. Once it has its packs, another job can look among the rest.

@@ -12,3 +12,4 @@
 - **Fix:** 2027-01-10. With peers, [the cause was another:](../../decisions/parcels.md#racing-commits) commits that were pushed directly beat every stack.
 - **Left:** With no peers, each server is a stacker, and each turn needs an adoption of about five writes.
 - **Test:** `TestRacingCommitsAllLandOnASlowStore` in `server` passes with peers, and is expected to fail without.
+- **Since then:** `slow-store-leaves-pushes-unknown.py` showed that at 2.8 s a write, plain pushes and merges often end unknown too, with peers. 81d06a91 does the same. It was not traced.
