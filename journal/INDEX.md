@@ -205,6 +205,7 @@
 
 #### Wrong answer
 
+1. [A change that has landed beneath another can still be told as dropped](bugs/open/carried-change-can-still-end-as-dropped.md) (partly fixed)
 1. [A submodule that only a branch has can still be filled with its parent's files](bugs/open/submodule-gets-its-parent.md) (partly fixed)
 1. [Where no row tells of an earlier release's landing, some repeats are not known](bugs/open/unrecorded-landing-with-its-own-people.md) (partly fixed)
 
@@ -250,6 +251,7 @@
 1. [Pushes to many repositories are refused when the store is only slow](bugs/open/slow-store-is-taken-for-a-full-one.md)
 1. [On a slow store, API commits that race for one branch fail](bugs/open/slow-store-refuses-racing-commits.md) (partly fixed)
 1. [A requested sweep takes seconds for each repository that has garbage](bugs/open/slow-sweep.md) (partly fixed)
+1. [In some outages a request takes over 15 s to fail](bugs/open/some-failures-outlast-15s.md)
 1. [A stale entry in `.netrc` hides a credential helper's token from a push that is redirected](bugs/open/stale-netrc-hides-a-token.md) (partly fixed)
 1. [A reader that has stopped holds up a drain or a collection for 11 minutes](bugs/open/stopped-reader-holds-a-drain.md)
 1. [In an upgrade from format 8, a repeat with the same key gets another answer](bugs/open/upgrade-changes-a-keys-answer.md)

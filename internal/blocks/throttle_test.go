@@ -408,3 +408,21 @@ func TestServerWithoutPeersReadsALongFileInFewRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestReadEndsInTimeWhenAThrottledPrefixFallsSilent(t *testing.T) {
+	var took time.Duration
+	inWorld(t, 1, func(t *testing.T, w *world, s *server) {
+		file, other := w.put(blockBytes, blockBytes), w.put(1, bucket.ChunkBytes).link
+		var attempts atomic.Int64
+		w.throttle(func(key string) bool { return key == other.Key && attempts.Add(1)%10 == 0 })
+		for attempts.Load() < 50 {
+			must(s.Read(t.Context(), other, Route{}))
+		}
+		begun := time.Now()
+		if err := s.open(file).read(t.Context(), 0, 1); !errors.Is(err, bucket.ErrUnavailable) {
+			t.Errorf("the read ended with %v", err)
+		}
+		took = time.Since(begun)
+	})
+	knownbug.ShowsIf(t, "some-failures-outlast-15s", took > 15*time.Second, fmt.Sprint("it failed after ", took))
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"kedge.dev/kedge/internal/base/knownbug"
 	"kedge.dev/kedge/internal/git"
 	"kedge.dev/kedge/internal/repo/browse"
 	"kedge.dev/kedge/lab/e2e/testcluster"
@@ -77,4 +78,22 @@ func TestAWaitThatLandsBeneathAnotherNamesThatOnesResult(t *testing.T) {
 	testcluster.Eventually(t, "it lands", func() bool { return a.outcome(ofLower).State != "" })
 	equal(t, "the lower change's result", a.outcome(ofLower).New, a.outcome(ofUpper).New)
 	equal(t, "main", a.value("main"), last)
+}
+
+func TestAWaitThatHasLandedBeneathAnotherIsNotDroppedAtLevel9(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Config{Level: 9})
+	a := caller{t, c.Servers[0], c.Token}
+	from := a.create().ID
+	for _, branch := range []string{"lower", "upper"} {
+		a.ok("POST "+web+"/refs", fmt.Sprintf(`{"updates": [{"ref": %q, "new": "%s"}]}`, branch, from))
+		from = a.commit(branch, branch, "1").ID
+	}
+	a.ok("PATCH "+web+"/settings", withQueue)
+	lower, upper := a.enqueue("lower", ""), a.enqueue("upper", "")
+	a.pass(from)
+	testcluster.Eventually(t, "the upper change lands", func() bool { return a.outcome(upper).State == "landed" })
+	a.try("DELETE "+web+"/merges/lower", "")
+	end := a.outcome(lower).State
+	knownbug.ShowsIf(t, "carried-change-can-still-end-as-dropped", end == "dropped", "its end is "+end)
 }
