@@ -467,7 +467,7 @@ func TestLargeLandingThatIsRefusedIsNotServed(t *testing.T) {
 		p := compose.Pack{Hash: hashtest.Hash}
 		who := must(compose.Ident("a", "", time.Now()))
 		tree := must(p.Tree(nil, git.ID{}, []compose.Edit{{Path: "d/f", Content: make([]byte, 2<<20)}}))
-		source = must(p.Commit(git.Commit{Tree: tree, Parents: []git.ID{must(git.ParseID(s.tip))}, Author: who, Committer: who}))
+		source = must(p.Add(git.TypeCommit, compose.CommitBody(git.Commit{Tree: tree, Parents: []git.ID{must(git.ParseID(s.tip))}, Author: who, Committer: who})))
 		return string(pktline.Appendf(nil, "%s %s refs/for/main\x00report-status", hashtest.None, source)) + pktline.Flush + string(p.Bytes())
 	}
 	c.moveOn = func(s *scene) { s.commit(s.other, "third") }

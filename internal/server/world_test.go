@@ -377,7 +377,7 @@ func (s *scene) pushPack(parents ...git.ID) (git.ID, []byte) {
 	objects := compose.Pack{Hash: hashtest.Hash}
 	tree := must(objects.Tree(pack.NewSet(nil), git.ID{}, []compose.Edit{{Path: "noise", Content: noise}}))
 	who := must(compose.Ident("a", "a@example.com", time.Unix(1, 0).UTC()))
-	return must(objects.Commit(git.Commit{Tree: tree, Parents: parents, Author: who, Committer: who, Message: []byte("held")})), objects.Bytes()
+	return must(objects.Add(git.TypeCommit, compose.CommitBody(git.Commit{Tree: tree, Parents: parents, Author: who, Committer: who, Message: []byte("held")}))), objects.Bytes()
 }
 
 func (s *scene) pushCommands() string {

@@ -140,7 +140,7 @@ func (c *client) land(s *server, l *landings, mayConflict bool) error {
 		objects := compose.Pack{Hash: hashtest.Hash}
 		tree := must(objects.Tree(pack.NewSet(nil), git.ID{}, append(edits, compose.Edit{Path: "file", Content: l.root.file.body})))
 		who := git.Ident("A <a@example.com> 1 +0000")
-		request.Source = must(objects.Commit(git.Commit{Tree: tree, Parents: []git.ID{l.root.id}, Author: who, Committer: who, Message: []byte(one.name)}))
+		request.Source = must(objects.Add(git.TypeCommit, compose.CommitBody(git.Commit{Tree: tree, Parents: []git.ID{l.root.id}, Author: who, Committer: who, Message: []byte(one.name)})))
 		request.Strategy, request.Pack = pick(c.d, land.Merge, land.Rebase, land.Squash), bytes.NewReader(objects.Bytes())
 	} else {
 		request.Strategy, request.Edits = land.Edit, edits

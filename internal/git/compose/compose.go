@@ -243,9 +243,6 @@ func Ident(name, email string, when time.Time) (git.Ident, error) {
 	return fmt.Appendf(nil, "%s <%s> %d %s", name, email, when.Unix(), when.Format("-0700")), nil
 }
 
-// Commit adds a commit.
-func (p *Pack) Commit(c git.Commit) (git.ID, error) { return p.Add(git.TypeCommit, CommitBody(c)) }
-
 // CommitBody returns a commit. It ends the message with a newline if it has none.
 func CommitBody(c git.Commit) []byte {
 	body := fmt.Appendf(nil, "tree %s\n", c.Tree)

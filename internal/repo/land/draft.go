@@ -153,7 +153,7 @@ func (d *draft) addCommit(c commitAt) (_ commitAt, err error) {
 	if c.Author == nil {
 		c.Author = c.Committer
 	}
-	c.id, err = d.Add(git.TypeCommit, withMarks(compose.CommitBody(c.Commit), c.marks))
+	c.id, err = d.Add(git.TypeCommit, bodyOf(c.Commit, c.marks))
 	return c, err
 }
 

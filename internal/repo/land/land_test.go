@@ -40,7 +40,7 @@ func grow(t *testing.T, random *rand.Rand, moves, forcedEvery int) (p past) {
 		commit := func(parents ...git.ID) git.ID {
 			who := git.Ident("a <a> 1 +0000")
 			c := git.Commit{Tree: must(made.Add(git.TypeTree, nil)), Parents: parents, Author: who, Committer: who, Message: fmt.Append(nil, len(p.commits))}
-			p.commits = append(p.commits, must(made.Commit(c)))
+			p.commits = append(p.commits, must(made.Add(git.TypeCommit, compose.CommitBody(c))))
 			return p.commits[len(p.commits)-1]
 		}
 		if move == 0 {

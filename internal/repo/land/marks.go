@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"kedge.dev/kedge/internal/git"
+	"kedge.dev/kedge/internal/git/compose"
 )
 
 // A copy has a header, with a mark for each commit that it stands for. Its author would not do, since many changes may share one.
@@ -41,6 +42,16 @@ func marksOf(commits []git.ID) (marks []likeness) {
 		}
 	}
 	return marks
+}
+
+// CommitBody returns a commit that a server makes, and that is no copy. If it could pass for an earlier release's, it has a mark that matches nothing.
+func CommitBody(c git.Commit) []byte { return bodyOf(c, nil) }
+
+func bodyOf(c git.Commit, marks []likeness) []byte {
+	if len(marks) == 0 && likenessesOf(c) != nil {
+		marks = []likeness{0}
+	}
+	return withMarks(compose.CommitBody(c), marks)
 }
 
 func withMarks(body []byte, marks []likeness) []byte {

@@ -18,7 +18,7 @@ func TestStackerRefusesALandingOnANamesake(t *testing.T) {
 	onOneServer(t, func(t *testing.T, l *Lander, r *propose.Proposer) {
 		objects := compose.Pack{Hash: hashtest.Hash}
 		who := must(compose.Ident("ann", "", time.Now()))
-		tip := must(objects.Commit(git.Commit{Tree: must(objects.Add(git.TypeTree, nil)), Author: who, Committer: who}))
+		tip := must(objects.Add(git.TypeCommit, compose.CommitBody(git.Commit{Tree: must(objects.Add(git.TypeTree, nil)), Author: who, Committer: who})))
 		must(push.Do(t.Context(), r, push.Request{
 			Updates: []wal.Update{{Name: "refs/heads/v1", New: tip}, {Name: "refs/tags/v1", New: tip}}, Pack: bytes.NewReader(objects.Bytes()),
 		}))

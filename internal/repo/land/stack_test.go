@@ -31,7 +31,7 @@ func tangle(t *testing.T, random *rand.Rand, repo *gittest.Repo) (objects *pack.
 		edit := compose.Edit{Path: fmt.Sprint("d", random.IntN(3), "/", random.IntN(5))}
 		edit.Content = fmt.Append(nil, edit.Path, random.IntN(2))
 		c.Tree = must(made.Tree(objects, c.Tree, []compose.Edit{edit}))
-		commits = append(commits, must(made.Commit(c)))
+		commits = append(commits, must(made.Add(git.TypeCommit, compose.CommitBody(c))))
 		trees[commits[i]] = c.Tree
 		objects = gittest.Push(t, objects, made.Bytes())
 		repo.Pipe(made.Bytes(), "unpack-objects")

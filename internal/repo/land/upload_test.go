@@ -144,7 +144,7 @@ func (w *world) commit(from git.ID, path string, content []byte) (git.ID, *bytes
 		c.Tree = must(newDraft(w.Context(), hashtest.Hash, objects, nil, nil).commit(from)).Tree
 	}
 	c.Tree = must(made.Tree(objects, c.Tree, []compose.Edit{{Path: path, Content: content}}))
-	id := must(made.Commit(c))
+	id := must(made.Add(git.TypeCommit, compose.CommitBody(c)))
 	w.trees.Store(id, c.Tree)
 	return id, bytes.NewReader(made.Bytes())
 }
@@ -377,7 +377,7 @@ func TestLargeSquashWhoseFirstCommitLandsAtAnyStepHasGitsResult(t *testing.T) {
 		c.Parents = []git.ID{first}
 		c.Tree = must(made.Tree(s.Objects(w.Context()), c.Tree, []compose.Edit{{Path: "large", Content: large}, {Path: "scaffold", Delete: true}}))
 		s.Release()
-		change := Change{Branch: git.DefaultBranch, Strategy: strategy, Source: must(made.Commit(c))}
+		change := Change{Branch: git.DefaultBranch, Strategy: strategy, Source: must(made.Add(git.TypeCommit, compose.CommitBody(c)))}
 		w.happen = func() { // It is refused if the landing came first.
 			push.Do(w.Context(), w.other, push.Request{Updates: []wal.Update{{Name: git.DefaultBranch, Old: w.root, New: first}}})
 		}

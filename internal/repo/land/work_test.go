@@ -36,7 +36,7 @@ func (w *world) keepAs(author, committer git.Ident, all files, parents ...git.ID
 		edits = append(edits, compose.Edit{Path: path, Content: []byte(content)})
 	}
 	made := compose.Pack{Hash: hashtest.Hash}
-	id := must(made.Commit(git.Commit{Tree: must(made.Tree(s.Objects(w.Context()), git.ID{}, edits)), Parents: parents, Author: author, Committer: committer}))
+	id := must(made.Add(git.TypeCommit, compose.CommitBody(git.Commit{Tree: must(made.Tree(s.Objects(w.Context()), git.ID{}, edits)), Parents: parents, Author: author, Committer: committer})))
 	must(push.Do(w.Context(), w.other, push.Request{Updates: []wal.Update{{Name: "refs/heads/" + id.String(), New: id}}, Pack: bytes.NewReader(made.Bytes())}))
 	return id
 }

@@ -29,7 +29,7 @@ func TestStackWithAnUploadIsNotPreparedAgainAfterACollection(t *testing.T) {
 			who := git.Ident("a <a> 1 +0000")
 			tree, err := objects.Add(git.TypeTree, nil)
 			check(tree, err)
-			id, err := objects.Commit(git.Commit{Tree: tree, Parents: parents, Author: who, Committer: who})
+			id, err := objects.Add(git.TypeCommit, compose.CommitBody(git.Commit{Tree: tree, Parents: parents, Author: who, Committer: who}))
 			check(id, err)
 			return id, bytes.NewReader(objects.Bytes())
 		}

@@ -181,7 +181,7 @@ func pushCommit(x *exchange, c change, r *browse.Repository, l land.Request, par
 	if commit.Tree, err = objects.Tree(r.Objects(), parent.Tree, l.Edits); err != nil {
 		return nil, err
 	}
-	id, err := objects.Commit(commit)
+	id, err := objects.Add(git.TypeCommit, land.CommitBody(commit))
 	if err != nil {
 		return nil, err
 	}

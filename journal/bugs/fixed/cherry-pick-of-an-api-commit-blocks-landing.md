@@ -8,3 +8,4 @@
 - **Fix:** A commit whose author is its committer, as the API's are, is [no copy](twin-api-commits-block-a-merge.md). A source is said to build on an unmarked copy only if each commit beneath has one too.
 - **Cost:** Where no row is, work on top of an earlier release's rebase that dropped a commit is merged, as that release would merge it.
 - **Test:** `TestPickOfACommitOfTheAPILandsLikeAnyOther` in `lab/e2e`, and `TestUnmarkedCopyStandsOnlyForItsOwnSource` in `land`.
+- **Since then:** `pick-of-an-authored-api-commit.sh` showed it again, for a commit with an author and a committer of no email, picked within 60 s. A server now gives such a commit a mark that matches nothing. Those that 81d06a91 made have none, so a pick from their first minute is still taken for their source.

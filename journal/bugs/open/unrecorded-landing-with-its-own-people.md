@@ -17,3 +17,4 @@
 - **Weighed, and not built:** Carrying level 9's rows in exports and mirrors. No release has a route that reads them, or an entry that writes them without a landing, so it takes both, and a file in the export. The earlier release, from which one would move, would still not give them. It would help only with a landing made before the upgrade, and repeated after both the upgrade and a later move. A row is believed without a look at the trees, so an imported one could also make any change count as landed.
 - **Remedy:** Before a move, let the agents settle their unanswered landings.
 - **Test:** `TestEveryKindOfLandingIsKnownWhereNoRecordIs`, `TestSquashOfManyCommitsIsKnownWhereNoRecordIs` and `TestMarkOnAnotherChangeStopsNoLanding` in `lab/e2e`. `TestUnmarkedLandingWithItsOwnCommitterIsKnownWhereNoRecordIs` is expected to fail.
+- **The other way:** An earlier release's API commit, with an author and a committer of no email, looks like a copy. So [a pick from its first minute](../fixed/cherry-pick-of-an-api-commit-blocks-landing.md) is taken for its source.
