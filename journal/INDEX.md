@@ -55,6 +55,7 @@
 1. [Where the slow loops' time goes, and one place that hedges](measurements/slow-loops.md)
 1. [The loop at the end of format 9](measurements/the-loop-at-the-end-of-format-9.md)
 1. [What the first fixes of format 10 cost the loop](measurements/what-format-10-costs.md)
+1. [What all the fixes of format 10 cost](measurements/what-the-round-of-fixes-cost.md)
 
 #### Refs and objects
 
