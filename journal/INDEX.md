@@ -169,6 +169,7 @@
 1. [The fixes since 4cf4473d, and their independent checks](reviews/format-8-checked.md)
 1. [The rules of format 9, under an independent check](reviews/format-9-checked.md)
 1. [The keepers, and the fixes beside them, were checked](reviews/keepers-and-second-fixes-checked.md)
+1. [The last fixes of format 10 were checked](reviews/last-fixes-of-format-10-checked.md)
 1. [The manual, followed by a newcomer](reviews/manual-followed.md)
 1. [The manual of format 9, followed by a new reader](reviews/manual-of-format-9-followed.md)
 1. [Rollups, the trunk, reading on demand and the new decoder](reviews/new-ways-to-read.md)

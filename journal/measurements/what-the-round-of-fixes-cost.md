@@ -31,3 +31,8 @@ The host withheld processors in the release's first two runs, and in the new bui
 | $ an hour | 2.96, 2.93, 2.96 | 2.98, 2.97, 2.97 |
 
 Those runs add `--dev-arg=--no-own-connections`. [Earlier runs](what-format-10-costs.md) put the rise in requests at 4%, and name the costs that this loop does not show.
+
+## The merge queue
+
+`TestMeasureAQueue` gave a queue 50 changes a second for 30 s, beside an agent that withdraws one every 2 s. 4ab82d53 and b790c8b0 took turns, three times each.
+Every run landed 1,484 of 1,500, which is all that should land, with 1.04 runs of CI for each change. A change waited 21.3 s, and 51 to 52 s at p99.
