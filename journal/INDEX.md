@@ -157,6 +157,7 @@
 1. [Every run of the fault check, up to the first build of format 5](reviews/fault-checks-of-format-4.md)
 1. [Faults that had been described, but never staged](reviews/faults-without-a-script.md)
 1. [The files that users write, saved in other ways](reviews/files-that-users-write.md)
+1. [The final check of format 10](reviews/final-check-of-format-10.md)
 1. [The final check of format 9](reviews/final-check-of-format-9.md)
 1. [The drills and the known bugs on the final build](reviews/final-drills.md)
 1. [The final build against its promises](reviews/final-promises.md)
