@@ -1,7 +1,7 @@
 # The last fixes of format 10 were checked
 
 2027-01-11. Seven independent checks, by models, ran the real programs as separate processes. The machine's load was often over 100, so their times are weak evidence.
-None lost an acknowledged push or saw a stale ref on a sound store. The final check came after them.
+None lost an acknowledged push or saw a stale ref on a sound store. [The final check](final-check-of-format-10.md) came after them.
 
 ## Before the fixes, on 4ab82d53
 
